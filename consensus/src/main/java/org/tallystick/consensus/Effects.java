@@ -1,0 +1,45 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/** The work that a {@link Replica} leaves to others. No method may block or call back into the replica. */
+public interface Effects {
+    /** Sends if it can. A full queue or a broken link may drop the message. */
+    void send(int member, PeerMessage message);
+
+    /** Sends to every other member. */
+    void broadcast(PeerMessage message);
+
+    /** Has the notary seal this, then calls {@link Replica#onFlushed}. Only one flush is under way at a time. */
+    void flush(Flush flush);
+
+    /** Answers a peer with {@link HistoryServer#answer}, away from the replica's thread. May be dropped. */
+    void serveHistory(int member, HistoryQuery query);
+
+    /**
+     * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order with no gaps, and
+     * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.
+     */
+    void certified(List<Batch> batches, Supplier<CertifiedRange> range);
+
+    /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */
+    void passed(SliceHeader slice);
+
+    /** A local client's slice was not taken, or has been given up. */
+    void refused(SliceHeader slice, Refusal reason);
+
+    /** The standing starts as {@link Standing#CATCHING_UP}. */
+    void standingChanged(Standing standing);
+
+    /** Something that an operator would want in the log. These are rare. */
+    void note(String event);
+}

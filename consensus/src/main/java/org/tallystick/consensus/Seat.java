@@ -1,0 +1,23 @@
+package org.tallystick.consensus;
+
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Roster;
+
+/** Which node of which exchange this is. */
+public record Seat(Roster roster, int groupId, int member) {
+    public Group group() {
+        return roster.group(groupId);
+    }
+
+    public int size() {
+        return group().size();
+    }
+
+    public int quorum() {
+        return group().quorum();
+    }
+
+    public int maxFaulty() {
+        return group().maxFaulty();
+    }
+}

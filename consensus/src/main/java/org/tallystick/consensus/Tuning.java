@@ -1,0 +1,21 @@
+package org.tallystick.consensus;
+
+/**
+ * A replica's timers and bounds. None of them bears on safety.
+ *
+ * @param paceMicros the least time between two proposals, or two relays; after a pause the first goes at once
+ * @param heartbeatMicros the time between heartbeats
+ * @param silenceMicros a peer not heard for this long is taken for dead
+ * @param minPatienceMicros the least time that a slice may take before it counts as late
+ * @param probationMicros how long a member must be well before it is handed its partitions back
+ * @param clockToleranceMillis how far a new batch's time may be from this node's clock
+ */
+public record Tuning(
+        long paceMicros,
+        long heartbeatMicros,
+        long silenceMicros,
+        long minPatienceMicros,
+        long probationMicros,
+        long clockToleranceMillis) {
+    public static final Tuning DEFAULT = new Tuning(1_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000);
+}

@@ -1,0 +1,42 @@
+package org.tallystick.consensus.durable;
+
+import java.util.BitSet;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** One change to what a replica must remember. Applied in order, the records add up to a {@link RecoveredState}. */
+public sealed interface JournalRecord {
+    /** A batch that is not certified yet. Rivals at one height may all be held; each goes when that height is certified. */
+    record Held(Batch batch) implements JournalRecord {}
+
+    /** The replica prepared this leaf. It replaces the partition's last one. */
+    record Prepared(Leaf leaf) implements JournalRecord {}
+
+    /** The replica committed this leaf's batch and its ancestors, all held. It replaces the partition's last one. */
+    record Committed(Leaf leaf) implements JournalRecord {}
+
+    /**
+     * A quorum voted for the bundle's leaves at {@code indexes}. Each becomes its partition's lock if it outranks the
+     * present one. If the phase is ATTEST and a leaf is above the certified height, it also certifies that held batch
+     * and its held ancestors.
+     */
+    record Proven(Quorum quorum, BitSet indexes) implements JournalRecord {}
+
+    /** The same as {@link Proven}, for one leaf whose proof came from a peer. */
+    record Adopted(QuorumProof proof) implements JournalRecord {}
+
+    /** The view that the replica is in, and the highest that it ever asked for. It replaces the partition's last one. */
+    record View(int partition, long view, long askedView) implements JournalRecord {}
+
+    /** The counter of the replica's latest envelope. */
+    record Counter(long value) implements JournalRecord {}
+
+    /** The highest counter seen from a peer. It replaces that signer's last one. */
+    record Witnessed(Signed<Statement.Progress> progress) implements JournalRecord {}
+
+    /** Whether the replica has forgotten votes, and has yet to rejoin every partition. */
+    record Amnesia(boolean isPresent) implements JournalRecord {}
+}

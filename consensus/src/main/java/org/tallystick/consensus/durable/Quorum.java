@@ -1,0 +1,42 @@
+package org.tallystick.consensus.durable;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Group;
+
+/** The votes of one phase on one bundle. They are kept once, and each leaf's proof is cut from them when needed. */
+public record Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int size) implements Encodable {
+    /** The proof for a leaf that at least {@code size} of the voters support. */
+    public QuorumProof proofOf(int index) {
+        var chosen = new ArrayList<SignedVote>(size);
+        int signers = 0;
+        for (SignedVote vote : votes) {
+            if (chosen.size() < size && vote.leaves().contains(index) && (signers & (1 << vote.signer())) == 0) {
+                signers |= 1 << vote.signer();
+                chosen.add(vote);
+            }
+        }
+        return new QuorumProof(phase, bundle.leaves().get(index), bundle.pathOf(index), chosen);
+    }
+
+    public static Quorum read(ByteReader in) {
+        return new Quorum(
+                in.oneOf(Phase.values()),
+                Bundle.read(in),
+                in.list(Group.MAX_SIZE * Limits.MAX_BUNDLE_LEAVES, SignedVote::read),
+                in.u8());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(phase.ordinal()).put(bundle).list(votes).u8(size);
+    }
+}

@@ -1,0 +1,28 @@
+package org.tallystick.consensus.durable;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/**
+ * What the journal says about one partition.
+ *
+ * @param certified null while nothing is certified
+ * @param sequences each publisher's state after the certified batches
+ * @param held the batches above the certified height, in any order
+ */
+public record RecoveredPartition(
+        int partition,
+        long view,
+        long askedView,
+        @Nullable ChainHead certified,
+        Map<PublisherId, SequenceState> sequences,
+        List<Batch> held,
+        @Nullable Leaf prepared,
+        @Nullable Leaf committed,
+        @Nullable QuorumProof lock) {}

@@ -1,0 +1,22 @@
+package org.tallystick.consensus.durable;
+
+import java.util.List;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+
+/**
+ * What a replica starts from.
+ *
+ * @param hasAmnesia true if the journal says so, or if recovery found that it lost something that was synced
+ * @param governance every certified batch of the governance log, in order
+ * @param partitions those that the journal mentions
+ */
+public record RecoveredState(
+        long counter,
+        boolean hasAmnesia,
+        List<Signed<Statement.Progress>> witnessed,
+        List<Batch> governance,
+        List<RecoveredPartition> partitions) {
+    public static final RecoveredState EMPTY = new RecoveredState(0, false, List.of(), List.of(), List.of());
+}

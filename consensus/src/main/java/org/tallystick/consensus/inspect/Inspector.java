@@ -1,0 +1,177 @@
+package org.tallystick.consensus.inspect;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.crypto.AgreementSecret;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.Verifier;
+
+/**
+ * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this
+ * costly work is done on the network threads. An honest peer's message never fails here.
+ */
+public final class Inspector {
+    private static final BitSet NONE = new BitSet(0);
+
+    private final Seat seat;
+    private final Verifier verifier;
+    private final Publishers publishers;
+
+    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures) {
+        this.seat = seat;
+        this.verifier = new Verifier(seat.roster(), signatures);
+        this.publishers = new Publishers(seat, secret, signatures);
+    }
+
+    /** Checks a local client's slice. Empty means {@link Refusal#NOT_AUTHENTIC}. */
+    public Optional<Authentic> inspect(Submission submission) {
+        return publishers.isSigned(submission) ? Optional.of(new Authentic(submission)) : Optional.empty();
+    }
+
+    /** Checks a message from {@code sender}, whom the link has authenticated. */
+    public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
+        check(sender != seat.member(), "a message claims to come from this node");
+        BitSet admitted = NONE;
+        switch (message) {
+            case Proposal proposal -> admitted = admittedEntries(sender, proposal);
+            case Envelope envelope -> {
+                check(envelope.signer() == sender, "an envelope is another member's");
+                verifier.verifyEnvelope(
+                        seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
+            }
+            case Relay relay -> {
+                for (Submission submission : relay.submissions()) {
+                    check(publishers.isSigned(submission), "a relayed slice is not its publisher's");
+                }
+            }
+            case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
+            case NewViews views -> {
+                for (NewView view : views.views()) {
+                    verifyNewView(sender, view);
+                }
+            }
+            case LockChain chain -> verifyLockChain(chain);
+            case HistoryReply reply -> {
+                for (CertifiedRange range : reply.ranges()) {
+                    verifier.verify(range);
+                }
+            }
+            case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
+        }
+        return new Inspected(sender, message, admitted);
+    }
+
+    private BitSet admittedEntries(int sender, Proposal proposal) throws InvalidProofException {
+        var admitted = new BitSet();
+        var partitions = new HashSet<Integer>();
+        for (int i = 0; i < proposal.entries().size(); i++) {
+            Proposal.Entry entry = proposal.entries().get(i);
+            BatchHeader header = entry.batch().header();
+            check(partitions.add(header.partition()), "a proposal names a partition twice");
+            check(
+                    Succession.leader(header.partition(), entry.view(), seat.size()) == sender,
+                    "a proposal is not its leader's");
+            check(
+                    header.group() == seat.groupId()
+                            && header.epoch() == seat.roster().epoch(),
+                    "a batch is for another group or epoch");
+            if (!entry.admissions().isEmpty()) {
+                verifyAdmissions(entry);
+                admitted.set(i);
+            }
+        }
+        return admitted;
+    }
+
+    private void verifyAdmissions(Proposal.Entry entry) throws InvalidProofException {
+        List<Slice> slices = entry.batch().slices();
+        check(entry.admissions().size() == slices.size(), "a batch lacks admissions");
+        for (int i = 0; i < slices.size(); i++) {
+            check(
+                    publishers.isTaggedOrSigned(
+                            new Submission(slices.get(i), entry.admissions().get(i))),
+                    "a proposed slice is not its publisher's");
+        }
+    }
+
+    private void verifySurvey(Heartbeat.@Nullable Survey survey) throws InvalidProofException {
+        Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();
+        if (lastSeen != null) {
+            check(lastSeen.signer() == seat.member(), "a survey shows another member's counter");
+            verifier.verifyEndorsement(seat.groupId(), lastSeen.statement(), lastSeen.endorsement());
+        }
+    }
+
+    /**
+     * Whatever was committed in an earlier view is locked by a quorum, and so by an honest member among any quorum of
+     * reports. A real lock that none of the reports outranks therefore extends it.
+     */
+    private void verifyNewView(int sender, NewView start) throws InvalidProofException {
+        Leaf base = start.base();
+        check(
+                Succession.leader(start.partition(), start.view(), seat.size()) == sender,
+                "a new view is not its leader's");
+        check(base.view() < start.view(), "a view starts from a lock that is not earlier");
+        check(start.reports().size() >= seat.quorum(), "a new view has too few reports");
+        var signers = new BitSet();
+        int vouching = 0;
+        for (Signed<Statement.Report> signed : start.reports()) {
+            Statement.Report report = signed.statement();
+            check(!signers.get(signed.signer()), "a member is counted twice");
+            signers.set(signed.signer());
+            check(
+                    report.view() == start.view() && report.partition() == start.partition(),
+                    "a report is for another view");
+            check(!report.lock().outranks(base), "a new view ignores a lock");
+            verifier.verifyEndorsement(seat.groupId(), report, signed.endorsement());
+            vouching += report.lock().equals(base) ? 1 : 0;
+        }
+        if (vouching <= seat.maxFaulty()) {
+            QuorumProof proof = start.proof();
+            if (proof == null || !proof.leaf().equals(base)) {
+                throw new InvalidProofException("a new view does not prove its base");
+            }
+            verifier.verifyQuorum(seat.groupId(), proof);
+        }
+    }
+
+    private void verifyLockChain(LockChain chain) throws InvalidProofException {
+        List<Batch> batches = chain.batches();
+        Verifier.verifyLinks(batches);
+        check(
+                batches.isEmpty()
+                        || batches.getLast().hash().equals(chain.proof().leaf().batchHash()),
+                "the batches do not lead to the lock");
+        verifier.verifyQuorum(seat.groupId(), chain.proof());
+    }
+}

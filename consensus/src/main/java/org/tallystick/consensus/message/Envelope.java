@@ -1,0 +1,79 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.roster.Roster;
+
+/** All that a node has to say after one sync, for every leader and phase, under one signature. */
+public final class Envelope implements PeerMessage {
+    public static final int MAX_STATEMENTS = 4096;
+
+    static final int TYPE = 2;
+
+    private final int signer;
+    private final List<Statement> statements;
+    private final MerkleTree tree;
+    private final Signature signature;
+
+    private Envelope(int signer, List<Statement> statements, MerkleTree tree, Signature signature) {
+        this.signer = signer;
+        this.statements = statements;
+        this.tree = tree;
+        this.signature = signature;
+    }
+
+    /** Within the node only the notary may call this, because only it knows that the disk backs the statements. */
+    public static Envelope sign(Roster roster, int group, int signer, SigningKey key, List<Statement> statements) {
+        MerkleTree tree = treeOf(statements);
+        Signature signature = key.sign(Endorsement.message(roster, group, signer, tree.size(), tree.root()));
+        return new Envelope(signer, List.copyOf(statements), tree, signature);
+    }
+
+    private static MerkleTree treeOf(List<Statement> statements) {
+        MalformedException.require(!statements.isEmpty(), "an envelope is empty");
+        return new MerkleTree(statements.stream().map(MerkleTree::leafHash).toList());
+    }
+
+    public int signer() {
+        return signer;
+    }
+
+    public List<Statement> statements() {
+        return statements;
+    }
+
+    public Digest root() {
+        return tree.root();
+    }
+
+    public Signature signature() {
+        return signature;
+    }
+
+    public Endorsement endorsementOf(int index) {
+        return new Endorsement(signer, tree.path(index), signature);
+    }
+
+    @Override
+    public Lane lane() {
+        return Lane.VOTES;
+    }
+
+    static Envelope readBody(ByteReader in) {
+        int signer = in.u8();
+        List<Statement> statements = in.list(MAX_STATEMENTS, Statement::read);
+        return new Envelope(signer, statements, treeOf(statements), Signature.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).u8(signer).list(statements).put(signature);
+    }
+}

@@ -1,0 +1,17 @@
+package org.tallystick.consensus.message;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/** How far a partition is certified at some node. */
+public record Height(int partition, long height) implements Encodable {
+    static Height read(ByteReader in) {
+        return new Height(in.u32(), in.u64());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u32(partition).i64(height);
+    }
+}

@@ -1,0 +1,26 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+
+/** Asks for the certified batches that follow these heights. */
+public record HistoryQuery(long id, List<Height> after) implements PeerMessage {
+    public static final int MAX_PARTITIONS = 256;
+
+    static final int TYPE = 10;
+
+    @Override
+    public Lane lane() {
+        return Lane.HISTORY;
+    }
+
+    static HistoryQuery readBody(ByteReader in) {
+        return new HistoryQuery(in.i64(), in.list(MAX_PARTITIONS, Height::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).i64(id).list(after);
+    }
+}

@@ -1,0 +1,35 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Group;
+
+/**
+ * A leader's proof that one partition's view may start from {@code base}: a quorum of reports, none with a higher lock.
+ *
+ * @param proof that the base is a real lock; left out when more than f of the reports name it
+ */
+public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.Report>> reports)
+        implements Encodable {
+    public int partition() {
+        return base.partition();
+    }
+
+    static NewView read(ByteReader in) {
+        return new NewView(
+                in.u64(),
+                Leaf.read(in),
+                in.optional(QuorumProof::read),
+                in.list(Group.MAX_SIZE, rest -> Signed.read(rest, Statement.Report.class)));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.i64(view).put(base).optional(proof).list(reports);
+    }
+}

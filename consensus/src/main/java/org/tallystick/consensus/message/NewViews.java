@@ -1,0 +1,26 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+
+/** The starts of many partitions' views. */
+public record NewViews(List<NewView> views) implements PeerMessage {
+    public static final int MAX_VIEWS = 256;
+
+    static final int TYPE = 5;
+
+    @Override
+    public Lane lane() {
+        return Lane.VIEWS;
+    }
+
+    static NewViews readBody(ByteReader in) {
+        return new NewViews(in.list(MAX_VIEWS, NewView::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).list(views);
+    }
+}

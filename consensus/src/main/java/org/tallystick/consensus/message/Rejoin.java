@@ -1,0 +1,27 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+
+/** From a node that has forgotten its votes: "move these partitions to a fresh view, and echo my nonce." */
+public record Rejoin(long boot, List<Integer> partitions) implements PeerMessage {
+    public static final int MAX_PARTITIONS = 256;
+
+    static final int TYPE = 9;
+
+    @Override
+    public Lane lane() {
+        return Lane.VIEWS;
+    }
+
+    static Rejoin readBody(ByteReader in) {
+        return new Rejoin(in.i64(), in.list(MAX_PARTITIONS, ByteReader::u32));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).i64(boot).u32(partitions.size());
+        partitions.forEach(out::u32);
+    }
+}

@@ -1,0 +1,27 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Submission;
+
+/** Publishers' slices, sent to their leader, or to everyone once they are late. */
+public record Relay(List<Submission> submissions) implements PeerMessage {
+    public static final int MAX_SUBMISSIONS = 1024;
+
+    static final int TYPE = 3;
+
+    @Override
+    public Lane lane() {
+        return Lane.REQUESTS;
+    }
+
+    static Relay readBody(ByteReader in) {
+        return new Relay(in.list(MAX_SUBMISSIONS, Submission::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).list(submissions);
+    }
+}

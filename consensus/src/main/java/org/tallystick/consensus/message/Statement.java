@@ -1,0 +1,77 @@
+package org.tallystick.consensus.message;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Group;
+
+/** Something a node says only once its disk backs it, inside a signed {@link Envelope}. */
+public sealed interface Statement extends Encodable {
+    record Vote(Phase phase, BundleId bundle, LeafSet leaves) implements Statement {
+        @Override
+        public void write(ByteWriter out) {
+            out.put(phase.statement(bundle, leaves));
+        }
+    }
+
+    /**
+     * Asks for a later view, without leaving the present one.
+     *
+     * @param blames true if the leader has failed, so that any view up to this one will do; false for a planned change
+     */
+    record AskView(int partition, long view, boolean blames) implements Statement {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(3).u32(partition).i64(view).bool(blames);
+        }
+    }
+
+    /** PBFT's VIEW-CHANGE: "I will never again vote below this view, and this is my lock." */
+    record Report(long view, Leaf lock, List<Echo> echoes) implements Statement {
+        public int partition() {
+            return lock.partition();
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(4).i64(view).put(lock).list(echoes);
+        }
+    }
+
+    /** "This view is above any that I had asked for when I heard of this member's start with this nonce." */
+    record Echo(int member, long boot) implements Encodable {
+        static Echo read(ByteReader in) {
+            return new Echo(in.u8(), in.i64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(member).i64(boot);
+        }
+    }
+
+    /** Opens every envelope. Peers keep the highest, so that they can show a node that its disk is an old one. */
+    record Progress(long counter, long boot) implements Statement {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(5).i64(counter).i64(boot);
+        }
+    }
+
+    static Statement read(ByteReader in) {
+        int type = in.u8();
+        return switch (type) {
+            case 0, 1, 2 -> new Vote(Phase.values()[type], BundleId.read(in), LeafSet.read(in));
+            case 3 -> new AskView(in.u32(), in.u64(), in.bool());
+            case 4 -> new Report(in.u64(), Leaf.read(in), in.list(Group.MAX_SIZE, Echo::read));
+            case 5 -> new Progress(in.u64(), in.i64());
+            default -> throw new MalformedException("unknown kind of statement");
+        };
+    }
+}

@@ -1,0 +1,23 @@
+package org.tallystick.consensus.message;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+
+/** Asks a leader to send its {@link NewView} again. */
+public record ViewQuery(int partition) implements PeerMessage {
+    static final int TYPE = 8;
+
+    @Override
+    public Lane lane() {
+        return Lane.VIEWS;
+    }
+
+    static ViewQuery readBody(ByteReader in) {
+        return new ViewQuery(in.u32());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).u32(partition);
+    }
+}

@@ -1,0 +1,27 @@
+package org.tallystick.ledger.crypto;
+
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/** Why something is signed. The signed bytes name the purpose, algorithm and exchange, so none can be reused. */
+public enum Purpose {
+    /** A node's statements: its votes and the like. */
+    ENVELOPE("envelope"),
+    /** A publisher's slices. */
+    REQUEST("request"),
+    /** A member's word that an app is its own. */
+    CREDENTIAL("credential"),
+    /** A node's or app's word that a TLS key is its own. */
+    TLS_KEY("tls-key");
+
+    private final String label;
+
+    Purpose(String name) {
+        label = "tallystick/1/ed25519/" + name;
+    }
+
+    /** The bytes to sign. */
+    public byte[] message(Digest exchange, Encodable body) {
+        return new ByteWriter().string(label).put(exchange).put(body).toArray();
+    }
+}

@@ -1,0 +1,30 @@
+package org.tallystick.ledger.governance;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Names;
+
+/** A record of the governance log that asks for a topic. */
+public record CreateTopic(String name, int partitionCount) implements Encodable {
+    public static final int MAX_PARTITIONS = 10_000;
+
+    private static final int TYPE = 1;
+
+    public CreateTopic {
+        Names.require(name);
+        MalformedException.require(
+                partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
+    }
+
+    public static CreateTopic read(ByteReader in) {
+        MalformedException.require(in.u8() == TYPE, "unknown governance command");
+        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).string(name).u32(partitionCount);
+    }
+}

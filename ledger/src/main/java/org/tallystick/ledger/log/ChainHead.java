@@ -1,0 +1,55 @@
+package org.tallystick.ledger.log;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+
+/** The end of a partition's chain: all that is needed to tell whether a batch comes next. */
+public record ChainHead(
+        int partition, long height, long nextOffset, long timeMillis, long governanceHeight, Digest hash)
+        implements Encodable {
+    public static ChainHead genesis(Digest exchange, int partition) {
+        return new ChainHead(
+                partition,
+                0,
+                0,
+                0,
+                0,
+                Sha256.hash(Sha256.Domain.GENESIS, out -> out.put(exchange).u32(partition)));
+    }
+
+    public static ChainHead at(BatchHeader header) {
+        return new ChainHead(
+                header.partition(),
+                header.height(),
+                header.nextOffset(),
+                header.timeMillis(),
+                header.governanceHeight(),
+                header.hash());
+    }
+
+    public boolean isFollowedBy(BatchHeader next) {
+        return next.parent().equals(hash)
+                && next.partition() == partition
+                && next.height() == height + 1
+                && next.firstOffset() == nextOffset
+                && next.timeMillis() >= timeMillis
+                && next.governanceHeight() >= governanceHeight;
+    }
+
+    public static ChainHead read(ByteReader in) {
+        return new ChainHead(in.u32(), in.u64(), in.u64(), in.u64(), in.u64(), Digest.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u32(partition)
+                .i64(height)
+                .i64(nextOffset)
+                .i64(timeMillis)
+                .i64(governanceHeight)
+                .put(hash);
+    }
+}

@@ -1,0 +1,27 @@
+package org.tallystick.ledger.log;
+
+/** The sizes that every member must agree on. Anything larger is malformed. */
+public final class Limits {
+    public static final int KIB = 1024;
+    public static final int MIB = 1024 * KIB;
+
+    /** A 1 MiB value, with room for its key and headers. */
+    public static final int MAX_RECORD_BYTES = MIB + 64 * KIB;
+    /** A slice's records, each with its 4-byte length. */
+    public static final int MAX_SLICE_BODY_BYTES = MAX_RECORD_BYTES + 4;
+
+    public static final int MAX_SLICE_RECORDS = 4096;
+    public static final int MAX_BATCH_SLICES = 4096;
+    public static final int MAX_BATCH_BYTES = 2 * MIB;
+    public static final int MAX_BUNDLE_LEAVES = 1024;
+
+    /** The longest run of batches that may depend on one certificate. */
+    public static final int MAX_RANGE_BATCHES = 256;
+
+    public static final int MAX_RANGE_BYTES = 16 * MIB;
+
+    /** The largest message a node sends: a full range and its proof. */
+    public static final int MAX_FRAME_BYTES = MAX_RANGE_BYTES + MIB;
+
+    private Limits() {}
+}

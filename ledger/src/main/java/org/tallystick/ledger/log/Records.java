@@ -1,0 +1,74 @@
+package org.tallystick.ledger.log;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Sha256;
+
+/** The records of one slice, kept as they travel, with their hashes. To a broker a record is only bytes. */
+public final class Records implements Encodable {
+    private final byte[] body;
+    private final List<Digest> hashes = new ArrayList<>(1);
+    private final Digest root;
+
+    private Records(byte[] body) {
+        require(body.length > 0 && body.length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is empty or too large");
+        this.body = body;
+        var in = new ByteReader(body);
+        while (in.remaining() > 0) {
+            require(hashes.size() < Limits.MAX_SLICE_RECORDS, "a slice has too many records");
+            int length = in.u32();
+            in.skip(length);
+            hashes.add(Sha256.hash(Sha256.Domain.TREE_LEAF, body, in.position() - length, length));
+        }
+        root = MerkleTree.rootOf(hashes);
+    }
+
+    public static Records of(List<byte[]> records) {
+        var out = new ByteWriter(
+                records.stream().mapToInt(record -> 4 + record.length).sum());
+        records.forEach(out::bytes);
+        return new Records(out.array());
+    }
+
+    public static Digest hashOf(byte[] record) {
+        return Sha256.hash(Sha256.Domain.TREE_LEAF, record, 0, record.length);
+    }
+
+    public int count() {
+        return hashes.size();
+    }
+
+    public List<Digest> hashes() {
+        return Collections.unmodifiableList(hashes);
+    }
+
+    public Digest root() {
+        return root;
+    }
+
+    /** A copy of each record. */
+    public List<byte[]> toList() {
+        return new ByteReader(body).repeat(count(), in -> in.bytes(Limits.MAX_RECORD_BYTES));
+    }
+
+    public int sizeBytes() {
+        return 4 + body.length;
+    }
+
+    public static Records read(ByteReader in) {
+        return new Records(in.bytes(Limits.MAX_SLICE_BODY_BYTES));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.bytes(body);
+    }
+}

@@ -1,0 +1,51 @@
+package org.tallystick.ledger.proof;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Limits;
+
+/** The leaves that one leader proposed together, from many partitions, so that they can share votes. */
+public final class Bundle implements Encodable {
+    private final List<Leaf> leaves;
+    private final MerkleTree tree;
+    private final BundleId id;
+
+    public Bundle(List<Leaf> leaves) {
+        MalformedException.require(!leaves.isEmpty(), "a bundle has no leaves");
+        this.leaves = List.copyOf(leaves);
+        var hashes = new ArrayList<Digest>(leaves.size());
+        for (Leaf leaf : leaves) {
+            hashes.add(leaf.hashAt(hashes.size()));
+        }
+        tree = new MerkleTree(hashes);
+        id = new BundleId(tree.root(), leaves.size());
+    }
+
+    public BundleId id() {
+        return id;
+    }
+
+    public List<Leaf> leaves() {
+        return leaves;
+    }
+
+    public MerklePath pathOf(int index) {
+        return tree.path(index);
+    }
+
+    public static Bundle read(ByteReader in) {
+        return new Bundle(in.list(Limits.MAX_BUNDLE_LEAVES, Leaf::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.list(leaves);
+    }
+}

@@ -1,0 +1,25 @@
+package org.tallystick.ledger.proof;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Limits;
+
+/** Names a bundle. The count is there because a root alone does not fix the size of its tree. */
+public record BundleId(Digest root, int leafCount) implements Encodable {
+    public BundleId {
+        MalformedException.require(
+                leafCount > 0 && leafCount <= Limits.MAX_BUNDLE_LEAVES, "a bundle has no leaves or too many");
+    }
+
+    public static BundleId read(ByteReader in) {
+        return new BundleId(Digest.read(in), in.u16());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.put(root).u16(leafCount);
+    }
+}

@@ -1,0 +1,35 @@
+package org.tallystick.ledger.proof;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+
+/** Proves one batch's header. The chain runs from it to the header that the certificate names, usually itself. */
+public record CertifiedHeader(List<BatchHeader> chain, QuorumProof certificate) implements Encodable {
+    public CertifiedHeader {
+        MalformedException.require(!chain.isEmpty(), "a proof has no header");
+    }
+
+    public static CertifiedHeader of(CertifiedRange range, int batchIndex) {
+        List<Batch> rest = range.batches().subList(batchIndex, range.batches().size());
+        return new CertifiedHeader(rest.stream().map(Batch::header).toList(), range.certificate());
+    }
+
+    public BatchHeader header() {
+        return chain.get(0);
+    }
+
+    public static CertifiedHeader read(ByteReader in) {
+        return new CertifiedHeader(in.list(Limits.MAX_RANGE_BATCHES, BatchHeader::read), QuorumProof.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.list(chain).put(certificate);
+    }
+}

@@ -1,0 +1,49 @@
+package org.tallystick.ledger.proof;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+
+/** Consecutive batches of one partition, and a certificate for the last, which covers the rest through the chain. */
+public record CertifiedRange(List<Batch> batches, QuorumProof certificate) implements Encodable {
+    public CertifiedRange {
+        require(!batches.isEmpty() && batches.size() <= Limits.MAX_RANGE_BATCHES, "a range is empty or too long");
+    }
+
+    public Batch first() {
+        return batches.get(0);
+    }
+
+    public Batch last() {
+        return batches.get(batches.size() - 1);
+    }
+
+    public int partition() {
+        return first().partition();
+    }
+
+    /** The size of its batches. */
+    public int sizeBytes() {
+        int bytes = 0;
+        for (Batch batch : batches) {
+            bytes += batch.sizeBytes();
+        }
+        return bytes;
+    }
+
+    public static CertifiedRange read(ByteReader in) {
+        var range = new CertifiedRange(in.list(Limits.MAX_RANGE_BATCHES, Batch::read), QuorumProof.read(in));
+        require(range.sizeBytes() <= Limits.MAX_RANGE_BYTES, "a range is too large");
+        return range;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.list(batches).put(certificate);
+    }
+}

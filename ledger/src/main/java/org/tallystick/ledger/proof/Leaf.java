@@ -1,0 +1,34 @@
+package org.tallystick.ledger.proof;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Batch;
+
+/** One batch as proposed in one view. Votes are cast on leaves. */
+public record Leaf(int partition, long view, long height, Digest batchHash) implements Encodable {
+    public static Leaf of(long view, Batch batch) {
+        return new Leaf(batch.partition(), view, batch.height(), batch.hash());
+    }
+
+    /** Its hash as leaf {@code index} of a bundle. */
+    public Digest hashAt(int index) {
+        return MerkleTree.leafHash(out -> out.u16(index).put(this));
+    }
+
+    /** Locks rank by view, then by height. */
+    public boolean outranks(Leaf other) {
+        return view != other.view ? view > other.view : height > other.height;
+    }
+
+    public static Leaf read(ByteReader in) {
+        return new Leaf(in.u32(), in.u64(), in.u64(), Digest.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u32(partition).i64(view).i64(height).put(batchHash);
+    }
+}

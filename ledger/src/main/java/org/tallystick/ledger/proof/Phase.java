@@ -1,0 +1,18 @@
+package org.tallystick.ledger.proof;
+
+import org.tallystick.ledger.codec.Encodable;
+
+/** The three votes on a leaf. A replica casts each only once what it claims is on its disk. */
+public enum Phase {
+    /** "I hold this batch and its ancestors, and I back no rival in this view." */
+    PREPARE,
+    /** "I saw a quorum prepare it, and will tell the next leader so." */
+    COMMIT,
+    /** "It is committed for good." A quorum of these is a certificate. */
+    ATTEST;
+
+    /** A vote as a statement in an envelope. The phase is the statement's type byte. */
+    public Encodable statement(BundleId bundle, LeafSet leaves) {
+        return out -> out.u8(ordinal()).put(bundle).put(leaves);
+    }
+}

@@ -1,0 +1,24 @@
+package org.tallystick.ledger.proof;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.roster.Group;
+
+/** The claim that a quorum voted for one leaf. With {@link Phase#ATTEST} it is a certificate. See {@link Verifier}. */
+public record QuorumProof(Phase phase, Leaf leaf, MerklePath path, List<SignedVote> votes) implements Encodable {
+    public static QuorumProof read(ByteReader in) {
+        return new QuorumProof(
+                in.oneOf(Phase.values()),
+                Leaf.read(in),
+                MerklePath.read(in),
+                in.list(Group.MAX_SIZE, SignedVote::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(phase.ordinal()).put(leaf).put(path).list(votes);
+    }
+}

@@ -1,0 +1,21 @@
+package org.tallystick.ledger.proof;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/** One member's vote on a bundle. The phase and the bundle are given by whatever holds it. */
+public record SignedVote(LeafSet leaves, Endorsement endorsement) implements Encodable {
+    public int signer() {
+        return endorsement.signer();
+    }
+
+    public static SignedVote read(ByteReader in) {
+        return new SignedVote(LeafSet.read(in), Endorsement.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.put(leaves).put(endorsement);
+    }
+}

@@ -1,0 +1,117 @@
+package org.tallystick.ledger.proof;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.BitSet;
+import java.util.List;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.Roster;
+
+/** Every check that stands between a member's word and the truth. Thread-safe. */
+public final class Verifier {
+    private final Roster roster;
+    private final SignatureCache signatures;
+
+    public Verifier(Roster roster, SignatureCache signatures) {
+        this.roster = roster;
+        this.signatures = signatures;
+    }
+
+    /** Checks that a range continues the chain at {@code from} and is certified. */
+    public void verifyAfter(ChainHead from, CertifiedRange range) throws InvalidProofException {
+        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
+        verify(range);
+    }
+
+    /** Checks that a range is part of its partition's log, wherever it starts. */
+    public void verify(CertifiedRange range) throws InvalidProofException {
+        verifyLinks(range.batches());
+        verifyCertificate(range.last().header(), range.last().hash(), range.certificate());
+    }
+
+    public static void verifyLinks(List<Batch> batches) throws InvalidProofException {
+        for (int i = 1; i < batches.size(); i++) {
+            check(batches.get(i - 1).head().isFollowedBy(batches.get(i).header()), "the hash chain is broken");
+        }
+    }
+
+    public void verify(CertifiedHeader proof) throws InvalidProofException {
+        BatchHeader last = proof.header();
+        for (BatchHeader next : proof.chain().subList(1, proof.chain().size())) {
+            check(ChainHead.at(last).isFollowedBy(next), "the hash chain is broken");
+            last = next;
+        }
+        verifyCertificate(last, last.hash(), proof.certificate());
+    }
+
+    /** Checks that the slice is in the log at the offset claimed. */
+    public void verify(SliceProof proof) throws InvalidProofException {
+        BatchHeader batch = proof.batch().header();
+        Digest leaf = Batch.leafHash(proof.recordsBefore(), Slice.digestOf(proof.header(), proof.authorship()));
+        check(
+                proof.path().size() == batch.sliceCount()
+                        && proof.path().rootFrom(leaf).equals(batch.slicesRoot())
+                        && proof.header().partition() == batch.partition(),
+                "the slice is not in the batch");
+        verify(proof.batch());
+    }
+
+    private void verifyCertificate(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
+        Leaf leaf = proof.leaf();
+        check(proof.phase() == Phase.ATTEST, "the votes are not attestations");
+        check(
+                leaf.batchHash().equals(hash)
+                        && leaf.partition() == header.partition()
+                        && leaf.height() == header.height(),
+                "the certificate is for another batch");
+        check(header.epoch() == roster.epoch(), "the batch is from another epoch than the roster");
+        verifyQuorum(header.group(), proof);
+    }
+
+    /** Checks that a quorum of distinct members of the group each voted for this very leaf. */
+    public void verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
+        check(group < roster.groups().size(), "the roster has no such group");
+        check(proof.votes().size() >= roster.group(group).quorum(), "too few members voted");
+        MerklePath path = proof.path();
+        check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
+        var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
+        var signers = new BitSet();
+        for (SignedVote vote : proof.votes()) {
+            check(!signers.get(vote.signer()), "a member is counted twice");
+            signers.set(vote.signer());
+            check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
+            verifyEndorsement(group, proof.phase().statement(bundle, vote.leaves()), vote.endorsement());
+        }
+    }
+
+    public void verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
+            throws InvalidProofException {
+        MerklePath path = endorsement.path();
+        verifyEnvelope(
+                group,
+                endorsement.signer(),
+                path.size(),
+                path.rootFrom(MerkleTree.leafHash(statement)),
+                endorsement.signature());
+    }
+
+    public void verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
+            throws InvalidProofException {
+        check(signer < roster.members().size(), "the signer is not a member");
+        VerifyingKey key = roster.group(group).node(signer).keys().signing();
+        check(
+                signatures.verifies(key, Endorsement.message(roster, group, signer, size, root), signature),
+                "a member's signature is wrong");
+    }
+}

@@ -1,0 +1,17 @@
+package org.tallystick.ledger.roster;
+
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.VerifyingKey;
+
+/** An organization. Its authority key signs its apps' credentials and does nothing else. */
+public record Member(String name, VerifyingKey authority) implements Encodable {
+    public Member {
+        Names.require(name);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.string(name).put(authority);
+    }
+}

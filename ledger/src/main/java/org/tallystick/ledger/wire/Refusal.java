@@ -1,0 +1,14 @@
+package org.tallystick.ledger.wire;
+
+/** Why a node did not take a slice. It is only that node's word: a client believes f+1 members, or tries another. */
+public enum Refusal {
+    /** The node is not {@link Standing#CURRENT}. */
+    UNAVAILABLE,
+    /** The node holds too much that is waiting. Send it again shortly. */
+    BUSY,
+    UNKNOWN_PARTITION,
+    /** The credential or the signature is wrong. */
+    NOT_AUTHENTIC,
+    /** Sequence numbers before this slice's first are neither in the log nor on their way. */
+    SEQUENCE_GAP
+}
