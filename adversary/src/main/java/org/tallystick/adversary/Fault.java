@@ -1,0 +1,59 @@
+package org.tallystick.adversary;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** What can be done to a member. Each constant says what counts as having fired once. */
+public enum Fault {
+    /** SIGSTOP, then SIGCONT. Fires once for each process that the kernel shows as stopped. */
+    PAUSE,
+    /** SIGKILL, which loses the unsynced writes, then a restart. Fires once for each process killed. */
+    CRASH,
+    /** SIGKILL and the loss of the data folder, then a restart. Fires once for each folder that held data. */
+    WIPE,
+    /** Traffic with the members that are not listed vanishes. Fires for each message lost. */
+    ISOLATE,
+    /** Fires for each sync made slower. */
+    SLOW_DISK,
+    /** Fires for each proposal held back from a peer. */
+    DRAG,
+    /** Fires for each slice ignored because its app belongs to the next member. */
+    CENSOR,
+    /** Fires for each rival proposal, and each envelope of rival votes, sent to a peer. */
+    EQUIVOCATE,
+    /** Fires for each message of the flood. */
+    SPAM,
+    /** Fires for each answer to a client or a peer that was changed, forged or left out. */
+    TAMPER,
+    /** Fires for each answer to a reader from which news was removed. */
+    STALE;
+
+    /** The fault that a workload's {@code do} names. */
+    public static Fault named(String name) {
+        for (Fault fault : values()) {
+            if (fault.label().equals(name)) {
+                return fault;
+            }
+        }
+        throw new IllegalArgumentException("There is no fault called '" + name + "'. Use one of: "
+                + Arrays.stream(values()).map(Fault::label).collect(Collectors.joining(", ")) + ".");
+    }
+
+    /** Its name in a workload. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public boolean takesMillis() {
+        return this == SLOW_DISK || this == DRAG;
+    }
+
+    /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
+    public boolean isLie() {
+        return switch (this) {
+            case PAUSE, CRASH, WIPE, ISOLATE, SLOW_DISK -> false;
+            case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE -> true;
+        };
+    }
+}
