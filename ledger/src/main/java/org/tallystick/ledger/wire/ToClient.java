@@ -1,0 +1,164 @@
+package org.tallystick.ledger.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.SliceProof;
+
+/**
+ * What a node sends a client, one to a frame of at most {@link Limits#MAX_FRAME_BYTES}. Decoding proves nothing: a proof
+ * still has to pass the {@link Verifier}, and all else is one member's word. An {@code id} repeats the request's.
+ */
+public sealed interface ToClient extends Encodable {
+    /** The first message on a connection, and sent again at each change. It marks all the answers that follow it. */
+    record StandingIs(Standing standing) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(1).u8(standing.ordinal());
+        }
+    }
+
+    /**
+     * A slice of a publisher that has published on this connection is in the log. It may come twice or out of order, and
+     * may be a slice that was cut differently or sent by another process: compare record by record.
+     *
+     * @param recordHashes one for each record; a {@code Logged} whose hashes do not match its header cannot be made
+     */
+    record Logged(SliceProof proof, List<Digest> recordHashes) implements ToClient {
+        public Logged {
+            SliceHeader header = proof.header();
+            MalformedException.require(
+                    !recordHashes.isEmpty()
+                            && recordHashes.size() == header.count()
+                            && MerkleTree.rootOf(recordHashes).equals(header.recordsRoot()),
+                    "a slice's header does not match its record hashes");
+        }
+
+        public static Logged of(CertifiedRange range, int batchIndex, int sliceIndex) {
+            Slice slice = range.batches().get(batchIndex).slices().get(sliceIndex);
+            return new Logged(
+                    SliceProof.of(range, batchIndex, sliceIndex),
+                    slice.records().hashes());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(2).put(proof).list(recordHashes);
+        }
+    }
+
+    /**
+     * The node did not take a slice, or gave it up. Another copy may still be logged. After {@link
+     * Refusal#SEQUENCE_GAP} the node also sends the publisher's latest slice as {@link Logged}, if there is one, which
+     * proves the sequence number that the log expects.
+     */
+    record Refused(PublisherId publisher, int partition, long firstSequence, Refusal reason) implements ToClient {
+        public static Refused of(SliceHeader slice, Refusal reason) {
+            return new Refused(slice.publisher(), slice.partition(), slice.firstSequence(), reason);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(3).put(publisher).u32(partition).i64(firstSequence).u8(reason.ordinal());
+        }
+    }
+
+    /** A publisher's latest slice, or null if the node knows none. A liar can show an older one, or none. */
+    record Latest(long id, int partition, @Nullable SliceProof proof) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(4).i64(id).u32(partition).optional(proof);
+        }
+    }
+
+    /** For the request's partitions, deliveries before this belong to older subscriptions and those after it to this. */
+    record Subscribed(long id) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(5).i64(id);
+        }
+    }
+
+    /** A subscription's next batches. The first follows the last one delivered, or the height subscribed after. */
+    record Deliver(CertifiedRange range) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(6).put(range);
+        }
+    }
+
+    /** The height of the batch that holds the offset, or 0 if the node's log does not reach it yet. */
+    record Located(long id, int partition, long height) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(7).i64(id).u32(partition).i64(height);
+        }
+    }
+
+    /** The certified heights, in the order asked. A partition that is empty or unknown has height 0. */
+    record Heads(long id, List<PartitionHeight> heights) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(8).i64(id).list(heights);
+        }
+    }
+
+    /** The header of a partition's newest batch, or null if the node holds no batch of it. */
+    record HeadProof(long id, int partition, @Nullable CertifiedHeader proof) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(9).i64(id).u32(partition).optional(proof);
+        }
+    }
+
+    /** A query gets this instead of its answer, or a subscription to one partition has ended. */
+    record Failed(long id, int partition, Problem problem) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(10).i64(id).u32(partition).u8(problem.ordinal());
+        }
+    }
+
+    record Pong(long id) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(11).i64(id);
+        }
+    }
+
+    record Status(long id, NodeStatus status) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(12).i64(id).put(status);
+        }
+    }
+
+    static ToClient read(ByteReader in) {
+        return switch (in.u8()) {
+            case 1 -> new StandingIs(in.oneOf(Standing.values()));
+            case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
+            case 3 -> new Refused(PublisherId.read(in), in.u32(), in.u64(), in.oneOf(Refusal.values()));
+            case 4 -> new Latest(in.i64(), in.u32(), in.optional(SliceProof::read));
+            case 5 -> new Subscribed(in.i64());
+            case 6 -> new Deliver(CertifiedRange.read(in));
+            case 7 -> new Located(in.i64(), in.u32(), in.u64());
+            case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
+            case 9 -> new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read));
+            case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(Problem.values()));
+            case 11 -> new Pong(in.i64());
+            case 12 -> new Status(in.i64(), NodeStatus.read(in));
+            default -> throw new MalformedException("unknown kind of answer");
+        };
+    }
+}

@@ -1,0 +1,123 @@
+package org.tallystick.ledger.wire;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Submission;
+
+/** What a client sends a node, one to a frame. docs/client-protocol.md has the rules. */
+public sealed interface ToNode extends Encodable {
+    /** The largest frame that a node takes from a client. */
+    int MAX_FRAME_BYTES = 4 * Limits.MIB;
+
+    /** The most submissions or partitions in one message. */
+    int MAX_ITEMS = 4096;
+
+    /** Slices of the connection's own app. Each is answered by {@link ToClient.Logged} or {@link ToClient.Refused}. */
+    record Publish(List<Submission> submissions) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(1).list(submissions);
+        }
+    }
+
+    /** Asks for a publisher's latest slice in a partition. Answered by {@link ToClient.Latest}. */
+    record SequenceQuery(long id, PublisherId publisher, int partition) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(2).i64(id).put(publisher).u32(partition);
+        }
+    }
+
+    /**
+     * Asks for the batches above these heights, now and as they come. It replaces any earlier subscription to the same
+     * partitions, so it is also a seek: {@link ToClient.Subscribed} parts the old deliveries from the new.
+     */
+    record Subscribe(long id, List<PartitionHeight> after) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(3).i64(id).list(after);
+        }
+    }
+
+    /** Not answered. Deliveries that are already on their way still arrive. */
+    record Unsubscribe(List<Integer> partitions) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(4).u32(partitions.size());
+            partitions.forEach(out::u32);
+        }
+    }
+
+    /**
+     * Adds to the connection's credit, which starts at 0. A node delivers while the credit is above 0, and takes each
+     * range's {@link CertifiedRange#sizeBytes} from it, so one range may overdraw it. The governance log is free.
+     */
+    record Credit(int bytes) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(5).u32(bytes);
+        }
+    }
+
+    /** Asks which batch holds an offset. Answered by {@link ToClient.Located}. */
+    record Locate(long id, int partition, long offset) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(6).i64(id).u32(partition).i64(offset);
+        }
+    }
+
+    /** Asks how far these partitions are certified. Cheap and unproven. Answered by {@link ToClient.Heads}. */
+    record HeadQuery(long id, List<Integer> partitions) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(7).i64(id).u32(partitions.size());
+            partitions.forEach(out::u32);
+        }
+    }
+
+    /** Asks for a proof of a partition's newest batch. Answered by {@link ToClient.HeadProof}. */
+    record HeadProofQuery(long id, int partition) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(8).i64(id).u32(partition);
+        }
+    }
+
+    /** Answered at once by {@link ToClient.Pong}, whatever the node's standing. */
+    record Ping(long id) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(9).i64(id);
+        }
+    }
+
+    /** Answered by {@link ToClient.Status}, whatever the node's standing. */
+    record StatusQuery(long id, boolean withViews) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(10).i64(id).bool(withViews);
+        }
+    }
+
+    static ToNode read(ByteReader in) {
+        return switch (in.u8()) {
+            case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
+            case 2 -> new SequenceQuery(in.i64(), PublisherId.read(in), in.u32());
+            case 3 -> new Subscribe(in.i64(), in.list(MAX_ITEMS, PartitionHeight::read));
+            case 4 -> new Unsubscribe(in.list(MAX_ITEMS, ByteReader::u32));
+            case 5 -> new Credit(in.u32());
+            case 6 -> new Locate(in.i64(), in.u32(), in.u64());
+            case 7 -> new HeadQuery(in.i64(), in.list(MAX_ITEMS, ByteReader::u32));
+            case 8 -> new HeadProofQuery(in.i64(), in.u32());
+            case 9 -> new Ping(in.i64());
+            case 10 -> new StatusQuery(in.i64(), in.bool());
+            default -> throw new MalformedException("unknown kind of client request");
+        };
+    }
+}
