@@ -1,0 +1,58 @@
+package org.tallystick.storage.device;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One folder of files. Reads may come from many threads at once; everything else comes from one at a time. Reads see
+ * every earlier write, synced or not. No method keeps the buffer that it is given.
+ *
+ * <p>The store assumes no more than this of a power cut:
+ *
+ * <ul>
+ *   <li>A file keeps the contents and size that it had at its last {@link #sync}, except where it changed since.
+ *   <li>Each {@value #SECTOR_BYTES}-byte sector written since holds the old bytes (zeros, past the old end), the new
+ *       ones, or garbage, each by itself. The size is anything between the old and the new.
+ *   <li>Each {@link #create}, {@link #rename} and {@link #delete} since the last {@link #syncFolder} happened or did
+ *       not, each by itself.
+ * </ul>
+ */
+public interface Disk extends Closeable {
+    /** The store's writes start and end at multiples of this. */
+    int SECTOR_BYTES = 512;
+
+    /** The names of the files, in any order. */
+    List<String> list() throws IOException;
+
+    /** Makes an empty file. There is none of that name yet. */
+    void create(String file) throws IOException;
+
+    long size(String file) throws IOException;
+
+    /** Reads until the buffer is full or the file ends. Throws if there is no such file. */
+    void read(String file, long position, ByteBuffer into) throws IOException;
+
+    /** Writes all that remains in the buffer. The position is at most the file's size. */
+    void write(String file, long position, ByteBuffer bytes) throws IOException;
+
+    /** Shortens a file. It is durable after the next {@link #sync}. */
+    void truncate(String file, long size) throws IOException;
+
+    /** Makes a file's contents and size durable, but not its name. */
+    void sync(String file) throws IOException;
+
+    /** Renames atomically, replacing any file named {@code to}. */
+    void rename(String from, String to) throws IOException;
+
+    void delete(String file) throws IOException;
+
+    /** Makes the list of names durable. */
+    void syncFolder() throws IOException;
+
+    /** How to name a file to an operator. */
+    default String describe(String file) {
+        return file;
+    }
+}
