@@ -1,0 +1,57 @@
+package org.tallystick.checker.history;
+
+/**
+ * Everything that a history can hold. A {@link Recorder} writes these calls down, and the checker replays them.
+ *
+ * <p>A {@code chainHash} is the {@link Fingerprint} of the hash of the message's batch header, or 0 for a broker that
+ * has none. Times are {@link System#currentTimeMillis()}.
+ */
+public interface Events {
+    /**
+     * The library accepted this message, or a resend of it. A message that was dropped without a sequence number is
+     * not recorded.
+     *
+     * @param atMs a time taken before the message was handed to the library
+     */
+    default void sent(Message message, long atMs) {}
+
+    /**
+     * The library acknowledged one call of {@link #sent}.
+     *
+     * @param atMs a time taken after the acknowledgement arrived
+     */
+    default void acknowledged(Message message, long offset, long chainHash, long atMs) {}
+
+    /** The library ended one call of {@link #sent} with an error, so the message may or may not be in the log. */
+    default void failed(Message message, String error) {}
+
+    /** The test stopped the publisher with this send outstanding, or expected its error: no answer is owed. */
+    default void abandoned(Message message) {}
+
+    /** The saved form of an acknowledgement's receipt. Large runs record a sample, as each takes about a kilobyte. */
+    default void receipt(Message message, long offset, long chainHash, byte[] receipt) {}
+
+    /**
+     * A subscriber starts on a partition, or seeks. Do not call it when a subscriber merely reconnects and resumes.
+     *
+     * @param subscriber unique in the run; all its events must go to one recorder, in order for each partition
+     */
+    default void subscribed(int subscriber, int partition, long fromOffset) {}
+
+    /** The library handed this message to a subscriber. */
+    default void accepted(int subscriber, Message message, long offset, long chainHash) {}
+
+    /** The library told a subscriber that the offsets before {@code resumeOffset} were deleted. */
+    default void gapReported(int subscriber, int partition, long resumeOffset) {}
+
+    /** After the load: a message read from this member alone. Each partition is read in order, once per member. */
+    default void readBack(int member, Message message, long offset, long chainHash) {}
+
+    /** After the load: this member showed that the offsets before {@code resumeOffset} were deleted. */
+    default void readBackGap(int member, int partition, long resumeOffset) {}
+
+    default void fault(Fault fault) {}
+
+    /** The publishers stopped waiting for answers. If this is recorded several times, the earliest counts. */
+    default void ended(long atMs) {}
+}

@@ -1,0 +1,17 @@
+package org.tallystick.checker.history;
+
+/** The first byte of each event in a file. */
+enum Kind {
+    SENT,
+    ACKNOWLEDGED,
+    FAILED,
+    ABANDONED,
+    RECEIPT,
+    SUBSCRIBED,
+    ACCEPTED,
+    GAP_REPORTED,
+    READ_BACK,
+    READ_BACK_GAP,
+    FAULT,
+    ENDED
+}

@@ -1,0 +1,17 @@
+package org.tallystick.checker.history;
+
+/**
+ * One message as a client saw it. The publishing side fills this in from what it knows itself, never from the
+ * library's answer; the reading side fills it in from what the library delivered.
+ *
+ * @param partition any number from 0 that names the partition across all topics of the run
+ * @param publisher the {@link Fingerprint} of the publisher's ID
+ * @param sequence how many messages this publisher handed over for this partition before this one
+ * @param content the {@link Fingerprint} of the message's value
+ */
+public record Message(int partition, long publisher, long sequence, long content) {
+    public Message {
+        publisher &= Fingerprint.MASK;
+        content &= Fingerprint.MASK;
+    }
+}

@@ -1,0 +1,194 @@
+package org.tallystick.checker.history;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends events to one history file, at about 26 bytes each. Any number of threads may share a recorder. It must be
+ * closed, and drops events that arrive after that, such as late answers during shutdown.
+ */
+public final class Recorder implements Events, AutoCloseable {
+    static final String SUFFIX = ".history";
+
+    private final Path path;
+    // A stream rather than a channel, which would close if a recording thread were interrupted.
+    private final FileOutputStream file;
+    private final Block[] blocks = new Block[Block.RUN_SHARD + 1];
+    private volatile boolean closed;
+    private volatile @Nullable IOException failure;
+
+    private Recorder(Path path) throws IOException {
+        this.path = path;
+        this.file = new FileOutputStream(Files.createFile(path).toFile());
+        Arrays.setAll(blocks, shard -> new Block());
+    }
+
+    /** Creates {@code NAME.history} in the directory. The name must be unique in the run. */
+    public static Recorder create(Path directory, String name) throws IOException {
+        return new Recorder(Files.createDirectories(directory).resolve(name + SUFFIX));
+    }
+
+    @Override
+    public void sent(Message message, long atMs) {
+        append(message, block -> block.start(Kind.SENT).message(message).number(atMs));
+    }
+
+    @Override
+    public void acknowledged(Message message, long offset, long chainHash, long atMs) {
+        append(
+                message,
+                block -> block.start(Kind.ACKNOWLEDGED)
+                        .message(message)
+                        .number(offset)
+                        .fingerprint(chainHash)
+                        .number(atMs));
+    }
+
+    @Override
+    public void failed(Message message, String error) {
+        append(
+                message,
+                block -> block.start(Kind.FAILED).message(message).blob(error.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    @Override
+    public void abandoned(Message message) {
+        append(message, block -> block.start(Kind.ABANDONED).message(message));
+    }
+
+    @Override
+    public void receipt(Message message, long offset, long chainHash, byte[] receipt) {
+        append(
+                message,
+                block -> block.start(Kind.RECEIPT)
+                        .message(message)
+                        .number(offset)
+                        .fingerprint(chainHash)
+                        .blob(receipt));
+    }
+
+    @Override
+    public void subscribed(int subscriber, int partition, long fromOffset) {
+        position(Kind.SUBSCRIBED, subscriber, partition, fromOffset);
+    }
+
+    @Override
+    public void accepted(int subscriber, Message message, long offset, long chainHash) {
+        read(Kind.ACCEPTED, subscriber, message, offset, chainHash);
+    }
+
+    @Override
+    public void gapReported(int subscriber, int partition, long resumeOffset) {
+        position(Kind.GAP_REPORTED, subscriber, partition, resumeOffset);
+    }
+
+    @Override
+    public void readBack(int member, Message message, long offset, long chainHash) {
+        read(Kind.READ_BACK, member, message, offset, chainHash);
+    }
+
+    @Override
+    public void readBackGap(int member, int partition, long resumeOffset) {
+        position(Kind.READ_BACK_GAP, member, partition, resumeOffset);
+    }
+
+    @Override
+    public void fault(Fault fault) {
+        append(Block.RUN_SHARD, block -> {
+            block.start(Kind.FAULT)
+                    .number(fault.effect().ordinal())
+                    .number(fault.members().size());
+            fault.members().forEach(block::number);
+            block.number(fault.fromMs()).number(fault.toMs());
+        });
+    }
+
+    @Override
+    public void ended(long atMs) {
+        append(Block.RUN_SHARD, block -> block.start(Kind.ENDED).number(atMs));
+    }
+
+    /** Throws if any write failed, and then leaves the file marked as incomplete. */
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        for (int shard = 0; shard < blocks.length; shard++) {
+            Block block = blocks[shard];
+            synchronized (block) {
+                if (!block.isEmpty()) {
+                    write(block.drain(shard));
+                }
+            }
+        }
+        write(new Block().drain(Block.CLOSING));
+        try (file) {
+            IOException failed = failure;
+            if (failed != null) {
+                throw failed;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "Could not write " + path + ", so the run cannot be judged. Check the free disk space.", e);
+        }
+    }
+
+    private void read(Kind kind, int reader, Message message, long offset, long chainHash) {
+        append(
+                message,
+                block -> block.start(kind)
+                        .number(reader)
+                        .message(message)
+                        .number(offset)
+                        .fingerprint(chainHash));
+    }
+
+    private void position(Kind kind, int reader, int partition, long offset) {
+        append(
+                shardOf(partition),
+                block -> block.start(kind).number(reader).number(partition).number(offset));
+    }
+
+    private static int shardOf(int partition) {
+        return Math.floorMod(partition, Block.PARTITION_SHARDS);
+    }
+
+    private void append(Message message, Consumer<Block> event) {
+        append(shardOf(message.partition()), event);
+    }
+
+    private void append(int shard, Consumer<Block> event) {
+        Block block = blocks[shard];
+        synchronized (block) {
+            if (closed) {
+                return;
+            }
+            event.accept(block);
+            if (block.isFull()) {
+                write(block.drain(shard));
+            }
+        }
+    }
+
+    private synchronized void write(ByteBuffer block) {
+        if (failure != null) {
+            return;
+        }
+        try {
+            file.write(block.array(), 0, block.limit());
+        } catch (IOException e) {
+            // Callers are often a library's callbacks, which would swallow an exception. close() reports it.
+            failure = e;
+        }
+    }
+}
