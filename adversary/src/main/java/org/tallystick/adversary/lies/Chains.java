@@ -1,0 +1,54 @@
+package org.tallystick.adversary.lies;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+
+/** Rebuilds pieces of a hash chain, so that a forgery is well formed. */
+final class Chains {
+    private Chains() {}
+
+    /** A head that {@code batch} follows. */
+    static ChainHead before(Batch batch) {
+        BatchHeader header = batch.header();
+        return new ChainHead(header.partition(), header.height() - 1, header.firstOffset(), 0, 0, header.parent());
+    }
+
+    /** A batch like {@code model}, with another parent, time or contents. */
+    static Batch like(Batch model, ChainHead parent, long laterByMillis, List<Slice> slices) {
+        BatchHeader header = model.header();
+        return Batch.after(
+                parent,
+                header.group(),
+                header.epoch(),
+                header.timeMillis() + laterByMillis,
+                header.governanceHeight(),
+                slices);
+    }
+
+    /** A slice with other records and the hashes to match. Its publisher's signature no longer fits. */
+    static Slice withRecords(Slice slice, List<byte[]> records) {
+        SliceHeader old = slice.header();
+        Records changed = Records.of(records);
+        var header = new SliceHeader(
+                old.publisher(), old.partition(), old.session(), old.firstSequence(), changed.count(), changed.root());
+        return new Slice(header, slice.authorship(), changed);
+    }
+
+    /** The same slice with one bit of its last record changed. */
+    static Slice altered(Slice slice) {
+        var records = new ArrayList<>(slice.records().toList());
+        byte[] last = records.removeLast();
+        if (last.length == 0) {
+            last = new byte[1];
+        }
+        last[last.length - 1] ^= 1;
+        records.add(last);
+        return withRecords(slice, records);
+    }
+}

@@ -1,0 +1,37 @@
+package org.tallystick.adversary.lies;
+
+import java.util.BitSet;
+import java.util.List;
+import org.tallystick.adversary.Fault;
+import org.tallystick.adversary.Switchboard;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.SigningKey;
+
+/**
+ * A member that lies, and what it has to lie with.
+ *
+ * @param keys by member. It signs only with its own and with those of members who are telling the same lie.
+ */
+public record Liar(Seat seat, List<SigningKey> keys, Switchboard switches) {
+    public int member() {
+        return seat.member();
+    }
+
+    /** An envelope in {@code signer}'s name, under {@code keyHolder}'s key. It is well signed if they are the same. */
+    Envelope envelope(int signer, int keyHolder, List<Statement> statements) {
+        return Envelope.sign(seat.roster(), seat.groupId(), signer, keys.get(keyHolder), statements);
+    }
+
+    Envelope envelope(List<Statement> statements) {
+        return envelope(member(), member(), statements);
+    }
+
+    /** This member and all who have the fault with it. */
+    List<Integer> accomplices(Fault fault) {
+        BitSet members = switches.members(fault);
+        members.set(member());
+        return members.stream().boxed().toList();
+    }
+}

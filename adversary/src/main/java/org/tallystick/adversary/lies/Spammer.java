@@ -1,0 +1,148 @@
+package org.tallystick.adversary.lies;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.Leaf;
+
+/**
+ * Makes the flood: well-signed demands for new leaders, and badly signed messages for every lane. It listens to the
+ * node's real traffic, so that it names real partitions and the views that would come next. Thread-safe.
+ */
+public final class Spammer {
+    private static final int PARTITIONS_PER_MESSAGE = 64;
+
+    private final Liar liar;
+    private final Forger forger;
+    private final Map<Integer, Long> views = new ConcurrentHashMap<>();
+    private volatile int highestPartition;
+    private volatile Statement.Progress progress = new Statement.Progress(0, 0);
+    private volatile @Nullable Submission sample;
+
+    public Spammer(Liar liar) {
+        this.liar = liar;
+        this.forger = new Forger(liar);
+    }
+
+    /** Learns from a message that this node sends, or from a proposal that it receives. */
+    public void overhear(PeerMessage message) {
+        if (message instanceof Envelope envelope
+                && envelope.statements().getFirst() instanceof Statement.Progress latest) {
+            progress = latest;
+        } else if (message instanceof Proposal proposal) {
+            for (Proposal.Entry entry : proposal.entries()) {
+                views.put(entry.batch().partition(), entry.view());
+                highestPartition = Math.max(highestPartition, entry.batch().partition());
+                if (!entry.admissions().isEmpty() && entry.batch().sizeBytes() < 4 * Limits.KIB) {
+                    sample = new Submission(entry.batch().slices().getFirst(), entry.admissions().getFirst());
+                }
+            }
+        }
+    }
+
+    /** One of each kind of message. Every volley is new, so that no cache of signatures helps the victim. */
+    public List<PeerMessage> volley() {
+        List<Integer> partitions = ThreadLocalRandom.current()
+                .ints(PARTITIONS_PER_MESSAGE, 0, highestPartition + 1)
+                .boxed()
+                .toList();
+        var volley = new ArrayList<PeerMessage>(wellSigned(partitions));
+        volley.addAll(badlySigned(partitions));
+        return volley;
+    }
+
+    private List<PeerMessage> wellSigned(List<Integer> partitions) {
+        var random = ThreadLocalRandom.current();
+        int partition = partitions.getFirst();
+        return List.of(
+                liar.envelope(demands(partitions)),
+                new Rejoin(random.nextBoolean() ? progress.boot() : random.nextLong(), partitions),
+                new ViewQuery(partition),
+                new LockQuery(new Height(partition, 0)),
+                new HistoryQuery(random.nextLong(), List.of(new Height(partition, 0))));
+    }
+
+    private List<PeerMessage> badlySigned(List<Integer> partitions) {
+        Seat seat = liar.seat();
+        int partition = partitions.getFirst();
+        // Its own signature, but made for another seat: only the full check of the signature shows it to be wrong.
+        Envelope wrong = Envelope.sign(
+                seat.roster(), seat.groupId() + 1, liar.member(), liar.keys().get(liar.member()), demands(partitions));
+        var messages = new ArrayList<PeerMessage>(List.of(wrong, new NewViews(List.of(coup(partition)))));
+        Submission real = sample;
+        if (real != null) {
+            byte[] record = new byte[64];
+            ThreadLocalRandom.current().nextBytes(record);
+            Slice slice = Chains.withRecords(real.slice(), List.of(record));
+            int target = slice.header().partition();
+            CertifiedRange range = forger.invent(ChainHead.genesis(seat.roster().exchange(), target), slice);
+            messages.add(new Relay(List.of(new Submission(slice, real.admission()))));
+            messages.add(new Proposal(
+                    List.of(new Proposal.Entry(nextViewLed(target), range.first(), List.of(real.admission())))));
+            messages.add(new HistoryReply(ThreadLocalRandom.current().nextLong(), List.of(range)));
+        }
+        return messages;
+    }
+
+    private List<Statement> demands(List<Integer> partitions) {
+        var random = ThreadLocalRandom.current();
+        var statements = new ArrayList<Statement>(List.of(progress));
+        for (int partition : partitions) {
+            long step = random.nextInt(8) == 0 ? random.nextLong(1, 1L << 60) : random.nextInt(1, 3);
+            long view = views.getOrDefault(partition, 0L) + step;
+            statements.add(new Statement.AskView(partition, view, random.nextBoolean()));
+            statements.add(new Statement.Report(view, noLock(partition), List.of()));
+        }
+        return statements;
+    }
+
+    /** A view that this member would lead, started on reports that it wrote in the others' names. */
+    private NewView coup(int partition) {
+        long view = nextViewLed(partition);
+        var report = new Statement.Report(view, noLock(partition), List.of());
+        var salt = new Statement.Progress(0, ThreadLocalRandom.current().nextLong());
+        Endorsement own = liar.envelope(List.of(salt, report)).endorsementOf(1);
+        List<Signed<Statement.Report>> reports = IntStream.range(0, liar.seat().quorum())
+                .mapToObj(signer -> new Signed<>(report, new Endorsement(signer, own.path(), own.signature())))
+                .toList();
+        return new NewView(view, report.lock(), null, reports);
+    }
+
+    private long nextViewLed(int partition) {
+        long view = views.getOrDefault(partition, 0L) + 1;
+        while (Succession.leader(partition, view, liar.seat().size()) != liar.member()) {
+            view++;
+        }
+        return view;
+    }
+
+    private Leaf noLock(int partition) {
+        return new Leaf(partition, 0, 0, ChainHead.genesis(liar.seat().roster().exchange(), partition).hash());
+    }
+}
