@@ -1,0 +1,19 @@
+package org.tallystick.bench.schedule;
+
+import org.tallystick.bench.target.Clients;
+import org.tallystick.bench.workload.SubscriberGroup;
+
+/**
+ * One subscriber, which reads the partitions {@code from} to {@code to - 1}.
+ *
+ * @param index its number in the whole run
+ */
+public record SubscriberPlan(int index, StreamPlan stream, int copy, int from, int to, int home) {
+    public Clients.Identity identity() {
+        return new Clients.Identity("subscriber-" + index, home);
+    }
+
+    public SubscriberGroup group() {
+        return stream.groupOf(copy);
+    }
+}
