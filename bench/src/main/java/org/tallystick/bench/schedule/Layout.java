@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import org.tallystick.bench.target.TopicSpec;
+import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.Workload;
 
@@ -68,7 +68,8 @@ public final class Layout {
 
     /** Names end in a random part, because Kafka's maps cope badly with names that differ in one digit only. */
     private String topicName(String stream, int index) {
-        String prefix = stream.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "-").replaceFirst("^-", "s-");
+        String prefix =
+                stream.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "-").replaceFirst("^-", "s-");
         return "%s-%d-%08x"
                 .formatted(
                         prefix.substring(0, Math.min(prefix.length(), MAX_NAME_PREFIX)),

@@ -1,6 +1,5 @@
 package org.tallystick.bench.schedule;
 
-
 /**
  * A message that a publisher is meant to send.
  *

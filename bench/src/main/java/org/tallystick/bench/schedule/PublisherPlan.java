@@ -1,7 +1,7 @@
 package org.tallystick.bench.schedule;
 
-import org.tallystick.bench.target.Clients;
-import org.tallystick.bench.target.TopicSpec;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.TopicSpec;
 
 /**
  * One publisher.

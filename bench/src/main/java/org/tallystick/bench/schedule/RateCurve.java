@@ -25,8 +25,8 @@ final class RateCurve {
                 double slope =
                         (point.messagesPerSecond() - previous.messagesPerSecond()) / (point.time() - previous.time());
                 double endRate = previous.messagesPerSecond() + slope * (to - previous.time());
-                pieces.add(new Piece(
-                        previous.time(), to, scale * previous.messagesPerSecond(), scale * endRate, total()));
+                pieces.add(
+                        new Piece(previous.time(), to, scale * previous.messagesPerSecond(), scale * endRate, total()));
             }
             previous = point;
         }

@@ -1,6 +1,6 @@
 package org.tallystick.bench.schedule;
 
-import org.tallystick.bench.target.Clients;
+import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.workload.SubscriberGroup;
 
 /**

@@ -30,7 +30,15 @@ public final class WorkloadParser {
 
     private static Workload workload(Value file) {
         file.withKeys(
-                "seed", "scale", "client_scale", "seconds", "warmup", "timeout", "retention", "rtt_ms", "streams",
+                "seed",
+                "scale",
+                "client_scale",
+                "seconds",
+                "warmup",
+                "timeout",
+                "retention",
+                "rtt_ms",
+                "streams",
                 "faults");
         double seconds = file.get("seconds").positive();
         double warmup = file.get("warmup").notNegative();
@@ -79,7 +87,9 @@ public final class WorkloadParser {
                 stream.get("publishers").wholeNumber(1, MAX_COUNT),
                 new StreamSpec.Skew(skew.get(0), skew.get(1), skew.get(2)),
                 rate(stream.get("rate")),
-                stream.find("burst").map(value -> value.wholeNumber(1, MAX_COUNT)).orElse(1),
+                stream.find("burst")
+                        .map(value -> value.wholeNumber(1, MAX_COUNT))
+                        .orElse(1),
                 sizes(stream.get("size")),
                 resend,
                 stream.get("subscribers").list().stream()
@@ -135,7 +145,8 @@ public final class WorkloadParser {
     }
 
     private static FaultSpec fault(int index, Value fault) {
-        FaultSpec.Action action = action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
+        FaultSpec.Action action =
+                action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
         fault.require(action.takesMs() || fault.find("ms").isEmpty(), "has 'ms', which only slow_disk and drag take");
         List<Integer> members = fault.get("members").nonEmptyList().stream()
                 .map(member -> member.wholeNumber(0, Workload.MEMBERS - 1))

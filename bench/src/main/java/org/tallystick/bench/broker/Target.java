@@ -1,0 +1,34 @@
+package org.tallystick.bench.broker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.tallystick.bench.workload.Workload;
+
+/** A kind of broker. */
+public interface Target {
+    /**
+     * Writes into {@code folder} all that nodes and clients need: keys, addresses and configuration. Starts nothing.
+     *
+     * @param hosts where each member will run; when empty, all run on this machine, on free ports
+     * @throws IllegalArgumentException if the workload asks for a fault that this target cannot perform
+     */
+    void prepare(Path folder, Workload workload, List<String> hosts) throws IOException;
+
+    /**
+     * Starts the nodes of some members on this machine. They must end when this process does, however it ends.
+     *
+     * @param data where to keep the nodes' data; the runner deletes it afterwards
+     * @param logs where to write the nodes' logs, which are kept
+     */
+    Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+            throws IOException, InterruptedException;
+
+    /** Opens this process's factory of clients. */
+    Clients openClients(Path folder, Clients.Options options) throws IOException;
+
+    /** Jars that a process needs, besides the runner's own, before it may call {@link #openClients}. */
+    default List<Path> clientClasspath(Path folder) throws IOException {
+        return List.of();
+    }
+}
