@@ -1,0 +1,33 @@
+package org.tallystick.client.model;
+
+/** What went wrong, for a program to act on. The exception's text says it for a person. */
+public enum Failure {
+    /** A quorum of members shows no such topic, or the topic has no such partition. */
+    NO_SUCH_TOPIC,
+    /** The governance log took the request, but the exchange has no room for so many partitions. */
+    TOPIC_LIMIT,
+    /** Too few members answered in time. */
+    UNAVAILABLE,
+    /** The message was not published. */
+    TOO_LARGE,
+    /** The publisher's buffer stayed full. The message was not published and took no sequence number. */
+    BUFFER_FULL,
+    /** The delivery timeout passed before the message was sent. It is not published and never will be. */
+    TIMED_OUT,
+    /** The message was sent but not acknowledged in time. It may be in the log, or may get there later, at most once. */
+    OUTCOME_UNKNOWN,
+    /** The log holds other bytes under that sequence number. The exception carries the proof. */
+    SEQUENCE_CONFLICT,
+    /** f+1 members say that the sequence numbers before this one are not in the log. */
+    SEQUENCE_GAP,
+    /** A later process has taken over this publisher ID. The message was not published. */
+    FENCED,
+    /** The credential is not valid in this exchange. */
+    NOT_AUTHENTIC,
+    /** The only member that the client may use served data that fails verification. None of it was delivered. */
+    BAD_DATA,
+    /** The certified log does not hold the chain hash that a saved position pins. */
+    DIVERGED,
+    /** The client, publisher or subscriber was closed first. Nothing was published. */
+    CLOSED
+}

@@ -1,0 +1,16 @@
+package org.tallystick.client.model;
+
+import org.tallystick.ledger.wire.Standing;
+
+/** Hears which member the client uses, and why that changes. It is called on the client's thread and must not block. */
+public interface MemberListener {
+    MemberListener NONE = change -> {};
+
+    void onLeft(MemberChange change);
+
+    /**
+     * The client now uses this member, or its standing has changed. {@link Standing#CUT_OFF} means that no better member
+     * was found: reads are possibly stale, and publishes wait.
+     */
+    default void onUsing(int group, int member, Standing standing) {}
+}

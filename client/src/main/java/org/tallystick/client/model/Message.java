@@ -1,0 +1,148 @@
+package org.tallystick.client.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.PublisherId;
+
+/**
+ * A verified message. Its record is decoded on first use, so a batch of records that unpack to a mebibyte each costs
+ * memory only as the application reads them.
+ */
+public final class Message {
+    private static final Content NO_CONTENT = new Content(null, null, List.of(), null);
+
+    private final Position after;
+    private final PublisherId publisher;
+    private final String publisherMember;
+    private final long sequence;
+    private final byte[] record;
+    private final Source source;
+
+    // A race only decodes twice, because a Content is safely published by its final fields.
+    private @Nullable Content content;
+
+    /** The member that served a message, and whether it said that it was cut off from the quorum. */
+    public record Source(int member, boolean possiblyStale) {}
+
+    public Message(
+            Position after,
+            PublisherId publisher,
+            String publisherMember,
+            long sequence,
+            byte[] record,
+            Source source) {
+        this.after = after;
+        this.publisher = publisher;
+        this.publisherMember = publisherMember;
+        this.sequence = sequence;
+        this.record = record;
+        this.source = source;
+    }
+
+    public TopicPartition topicPartition() {
+        return after.topicPartition();
+    }
+
+    public String topic() {
+        return topicPartition().topic();
+    }
+
+    public int partition() {
+        return topicPartition().partition();
+    }
+
+    public long offset() {
+        return after.nextOffset() - 1;
+    }
+
+    /** The certified time of its batch. */
+    public long timeMillis() {
+        return after.batch().timeMillis();
+    }
+
+    /** The hash of its batch's header, which covers the partition's whole history up to the end of that batch. */
+    public Digest chainHash() {
+        return after.batch().hash();
+    }
+
+    /** Save this once the message is dealt with, to go on from the next one. */
+    public Position positionAfter() {
+        return after;
+    }
+
+    public PublisherId publisher() {
+        return publisher;
+    }
+
+    /** The name of the member that issued the publisher's credential. */
+    public String publisherMember() {
+        return publisherMember;
+    }
+
+    public String publisherApp() {
+        return publisher.app().name();
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public int sourceMember() {
+        return source.member();
+    }
+
+    /** The message is certified like any other, but the exchange may hold newer ones that its source lacks. */
+    public boolean possiblyStale() {
+        return source.possiblyStale();
+    }
+
+    /** The bytes that the log holds. */
+    public byte[] record() {
+        return record;
+    }
+
+    /** False if the publisher logged bytes that are not a record. Such a message has no key, value or headers. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isDecodable() {
+        return content() != NO_CONTENT;
+    }
+
+    public byte @Nullable [] key() {
+        return content().key();
+    }
+
+    public byte @Nullable [] value() {
+        return content().value();
+    }
+
+    /** The value as UTF-8, and empty if there is none. */
+    public String text() {
+        byte[] value = value();
+        return value == null ? "" : new String(value, StandardCharsets.UTF_8);
+    }
+
+    public List<Header> headers() {
+        return content().headers();
+    }
+
+    public Content content() {
+        Content decoded = content;
+        if (decoded == null) {
+            try {
+                decoded = Content.decode(record);
+            } catch (MalformedException e) {
+                decoded = NO_CONTENT;
+            }
+            content = decoded;
+        }
+        return decoded;
+    }
+
+    @Override
+    public String toString() {
+        return topicPartition() + "@" + offset() + " from " + publisherMember + "/" + publisherApp();
+    }
+}

@@ -1,0 +1,133 @@
+package org.tallystick.client.model;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * The proof that one message is in the log. It stands alone: whoever has the roster can {@link #verify} it offline. The
+ * publisher hands out only receipts that it has checked; one from {@link #decode} proves nothing until verified.
+ *
+ * @param record the bytes that the log holds
+ * @param path from the record to the root in the slice's header
+ */
+public record Receipt(byte[] record, MerklePath path, SliceProof proof) implements Encodable {
+    private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int VERIFY_CACHE_ENTRIES = 1;
+
+    public long offset() {
+        return proof.firstOffset() + path.index();
+    }
+
+    public long sequence() {
+        return proof.header().firstSequence() + path.index();
+    }
+
+    public PublisherId publisher() {
+        return proof.header().publisher();
+    }
+
+    /** The exchange-wide ID. The governance log says which topic it belongs to: see {@link Topic#firstPartition}. */
+    public int partitionId() {
+        return proof.header().partition();
+    }
+
+    public Digest chainHash() {
+        return proof.batch().header().hash();
+    }
+
+    /** The certified time of its batch. */
+    public long timeMillis() {
+        return proof.batch().header().timeMillis();
+    }
+
+    /** The members whose attestations certify it. */
+    public List<Integer> signers() {
+        return proof.batch().certificate().votes().stream()
+                .map(SignedVote::signer)
+                .toList();
+    }
+
+    /** @throws MalformedException if the publisher logged bytes that are not a record */
+    public Content content() {
+        return Content.decode(record);
+    }
+
+    /** Checks that the publisher signed this record, and that a quorum of the roster certified it at this offset. */
+    public void verify(Roster roster) throws InvalidProofException {
+        SliceHeader header = proof.header();
+        check(
+                path.size() == header.count()
+                        && path.rootFrom(Records.hashOf(record)).equals(header.recordsRoot()),
+                "the message is not the one that was logged");
+        new Verifier(roster, new SignatureCache(VERIFY_CACHE_ENTRIES)).verify(proof);
+        AppId app = header.publisher().app();
+        check(app.member() < roster.members().size(), "the publisher's member is not in the roster");
+        Authorship authorship = proof.authorship();
+        check(
+                app.keys()
+                        .signing()
+                        .verifies(authorship.signedMessage(roster.exchange(), header), authorship.signature()),
+                "the publisher's signature is wrong");
+    }
+
+    /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */
+    public static Receipt verified(byte[] file, Roster roster) throws InvalidProofException {
+        try {
+            Receipt receipt = decode(file);
+            receipt.verify(roster);
+            return receipt;
+        } catch (MalformedException e) {
+            throw new InvalidProofException("the file is damaged or is not a receipt: " + e.getMessage());
+        }
+    }
+
+    /** Reads what {@link #encode} wrote, without verifying it. */
+    public static Receipt decode(byte[] file) {
+        return ByteReader.decode(file, in -> {
+            MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
+            return new Receipt(in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
+        });
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.raw(MAGIC).bytes(record).put(path).put(proof);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Receipt that && Arrays.equals(encode(), that.encode());
+    }
+
+    @Override
+    public int hashCode() {
+        return chainHash().hashCode() + Long.hashCode(offset());
+    }
+
+    @Override
+    public String toString() {
+        return "Receipt for offset " + offset() + " of partition ID " + partitionId() + ", sequence " + sequence();
+    }
+}
