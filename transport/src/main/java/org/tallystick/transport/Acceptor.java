@@ -1,0 +1,13 @@
+package org.tallystick.transport;
+
+/** Decides who may connect to a {@link Listener}, and handles those who do. Called on any of the network threads. */
+public interface Acceptor {
+    /** Throws to refuse a genuine node or app that does not belong here. The reason is sent to it. */
+    void check(Peer peer, int lane) throws TransportException;
+
+    /** Called on the connection's loop, just before {@link ConnectionHandler#onOpen}. */
+    ConnectionHandler accept(Connection connection);
+
+    /** A connection ended before it opened. */
+    void onRefused(String remoteAddress, TransportException cause);
+}

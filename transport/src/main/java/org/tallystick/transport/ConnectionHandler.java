@@ -1,0 +1,21 @@
+package org.tallystick.transport;
+
+import java.nio.ByteBuffer;
+
+/** What happens on one connection. Every call comes on the connection's {@link Loop}, and none may block. */
+public interface ConnectionHandler {
+    /** Both ends have accepted each other. Not called if the attempt fails. */
+    default void onOpen(Connection connection) {}
+
+    /** The buffer is valid only during the call. A {@code MalformedException} thrown from here ends the connection. */
+    void onFrame(Connection connection, ByteBuffer payload);
+
+    /** All that had arrived has been given to {@link #onFrame}: the time to pass on what was collected. */
+    default void onFramesRead(Connection connection) {}
+
+    /** The connection was not writable, and now is. */
+    default void onWritable(Connection connection) {}
+
+    /** The last call, made exactly once, also when the connection never opened. */
+    void onClose(Connection connection, TransportException cause);
+}

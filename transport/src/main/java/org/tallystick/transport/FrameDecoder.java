@@ -1,0 +1,114 @@
+package org.tallystick.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.transport.TransportException.Reason;
+
+/**
+ * Cuts a byte stream into frames: a u32 length, then that many bytes. Memory is taken as bytes arrive, never on the
+ * word of the length, and large unfinished frames draw on a budget that a listener's connections share.
+ */
+final class FrameDecoder {
+    /** What each connection may hold without the budget, so that small frames pass even when it is spent. */
+    private static final int FREE_BYTES = 32 * Limits.KIB;
+
+    private static final byte[] NOTHING = {};
+
+    interface Sink {
+        /** Asked before each frame. */
+        int maxFrameBytes();
+
+        void accept(ByteBuffer payload) throws TransportException;
+    }
+
+    private final AtomicLong budgetBytes;
+    private int lengthBytesRead;
+    private int length;
+    private byte[] partial = NOTHING;
+    private int filled;
+    private long framesRead;
+
+    FrameDecoder(AtomicLong budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    void decode(ByteBuf in, Sink sink) throws TransportException {
+        while (readLength(in, sink)) {
+            ByteBuffer payload;
+            if (filled == 0 && in.readableBytes() >= length) {
+                payload = in.nioBuffer(in.readerIndex(), length);
+                in.skipBytes(length);
+            } else {
+                collect(in);
+                if (filled < length) {
+                    return;
+                }
+                payload = ByteBuffer.wrap(partial, 0, length);
+            }
+            reset();
+            framesRead++;
+            sink.accept(payload);
+        }
+    }
+
+    boolean isWithinFrame() {
+        return lengthBytesRead > 0;
+    }
+
+    boolean drawsOnBudget() {
+        return partial.length > FREE_BYTES;
+    }
+
+    long framesRead() {
+        return framesRead;
+    }
+
+    /** Forgets any unfinished frame, and gives its memory back. */
+    void reset() {
+        if (drawsOnBudget()) {
+            budgetBytes.addAndGet(charge(partial.length));
+        }
+        partial = NOTHING;
+        lengthBytesRead = 0;
+        length = 0;
+        filled = 0;
+    }
+
+    private boolean readLength(ByteBuf in, Sink sink) throws TransportException {
+        for (; lengthBytesRead < Frame.LENGTH_BYTES; lengthBytesRead++) {
+            if (!in.isReadable()) {
+                return false;
+            }
+            length = length << 8 | in.readUnsignedByte();
+        }
+        if (length < 0 || length > sink.maxFrameBytes()) {
+            throw new TransportException(
+                    Reason.MALFORMED,
+                    "a frame of " + Integer.toUnsignedString(length) + " bytes exceeds the limit of "
+                            + sink.maxFrameBytes());
+        }
+        return true;
+    }
+
+    private void collect(ByteBuf in) throws TransportException {
+        int count = Math.min(in.readableBytes(), length - filled);
+        if (filled + count > partial.length) {
+            int capacity = Math.min(length, 4 * (filled + count));
+            long extra = charge(capacity) - charge(partial.length);
+            if (extra > 0 && budgetBytes.addAndGet(-extra) < 0) {
+                budgetBytes.addAndGet(extra);
+                throw new TransportException(Reason.OVERLOADED, "too many large frames are arriving at once");
+            }
+            partial = Arrays.copyOf(partial, capacity);
+        }
+        in.readBytes(partial, filled, count);
+        filled += count;
+    }
+
+    private static long charge(int capacity) {
+        return Math.max(0, capacity - FREE_BYTES);
+    }
+}

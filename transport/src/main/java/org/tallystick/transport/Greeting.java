@@ -1,0 +1,93 @@
+package org.tallystick.transport;
+
+import java.nio.ByteBuffer;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.TransportException.Reason;
+
+/**
+ * What follows the TLS handshake. Each end has by then checked whose key the other holds. The caller sends its lane,
+ * and the listener answers with a welcome or the reason for refusing.
+ */
+interface Greeting {
+    int MAX_FRAME_BYTES = 1024;
+
+    /** The other end has proved to be {@code peer}. */
+    void onIdentified(Connection connection, Peer peer) throws TransportException;
+
+    /** The other end's first frame. Opens the connection, or throws. */
+    void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException;
+
+    /** This end is about to close a connection that has finished its TLS handshake but not opened. */
+    default void onRefusing(Connection connection, TransportException cause) {}
+
+    /** The connection ended without having opened. */
+    void onFailed(Connection connection, TransportException cause);
+
+    private static void sendAtOnce(Connection connection, Encodable message) {
+        byte[] payload = message.encode();
+        connection.channel.writeAndFlush(
+                connection.channel.alloc().buffer().writeInt(payload.length).writeBytes(payload));
+    }
+
+    /** The side that connects. */
+    record Caller(Roster roster, Peer.Node expected, int lane, ConnectionHandler handler) implements Greeting {
+        @Override
+        public void onIdentified(Connection connection, Peer peer) throws TransportException {
+            if (!peer.equals(expected)) {
+                throw new TransportException(
+                        Reason.WRONG_PEER,
+                        Claim.describe(peer, roster) + " answered instead of " + Claim.describe(expected, roster)
+                                + ". Check the addresses in roster.json.");
+            }
+            sendAtOnce(connection, out -> out.u8(lane));
+        }
+
+        @Override
+        public void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException {
+            var in = new ByteReader(payload);
+            if (!in.bool()) {
+                Reason reason = in.oneOf(Reason.values());
+                // The text is a possible liar's, and will reach a log or a terminal.
+                String text = in.string(MAX_FRAME_BYTES).replaceAll("[^ -~]", "?");
+                throw new TransportException(
+                        reason == Reason.CLOSED ? Reason.UNREACHABLE : reason,
+                        Claim.describe(peer, roster) + " refused the connection: " + text);
+            }
+            connection.open(peer, lane, opened -> handler);
+        }
+
+        @Override
+        public void onFailed(Connection connection, TransportException cause) {
+            handler.onClose(connection, cause);
+        }
+    }
+
+    /** The side that listens. */
+    record Callee(Acceptor acceptor, Listener listener) implements Greeting {
+        @Override
+        public void onIdentified(Connection connection, Peer peer) {}
+
+        @Override
+        public void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException {
+            int lane = ByteReader.decode(payload, ByteReader::u8);
+            acceptor.check(peer, lane);
+            listener.admit(connection);
+            sendAtOnce(connection, out -> out.bool(true));
+            connection.open(peer, lane, acceptor::accept);
+        }
+
+        @Override
+        public void onRefusing(Connection connection, TransportException cause) {
+            sendAtOnce(
+                    connection,
+                    out -> out.bool(false).u8(cause.reason().ordinal()).string(String.valueOf(cause.getMessage())));
+        }
+
+        @Override
+        public void onFailed(Connection connection, TransportException cause) {
+            acceptor.onRefused(connection.remoteAddress(), cause);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package org.tallystick.transport;
+
+import java.time.Duration;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * The bounds of one connection.
+ *
+ * @param maxInboundFrameBytes a longer frame ends the connection
+ * @param writableBytes the connection is writable while no more than this waits to be sent
+ * @param maxQueuedBytes frames are dropped while more than this waits to be sent
+ * @param handshakeTimeout from the first attempt to connect until the greeting is over
+ */
+public record LinkLimits(int maxInboundFrameBytes, int writableBytes, int maxQueuedBytes, Duration handshakeTimeout) {
+    /** The largest frame that a client may send. */
+    public static final int MAX_CLIENT_FRAME_BYTES = 4 * Limits.MIB;
+
+    /** For a client's end of its connection to a node. */
+    public static final LinkLimits CLIENT =
+            new LinkLimits(Limits.MAX_FRAME_BYTES, Limits.MIB, 64 * Limits.MIB, Duration.ofSeconds(10));
+
+    public LinkLimits withHandshakeTimeout(Duration timeout) {
+        return new LinkLimits(maxInboundFrameBytes, writableBytes, maxQueuedBytes, timeout);
+    }
+}

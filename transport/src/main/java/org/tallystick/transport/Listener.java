@@ -1,0 +1,75 @@
+package org.tallystick.transport;
+
+import io.netty.channel.Channel;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.transport.TransportException.Reason;
+
+/**
+ * A listening port. It holds a bounded number of sockets, so the process never runs out of files. Anyone can open a
+ * socket, so those that have not proved who they are make way for newer ones, oldest first.
+ */
+public final class Listener implements AutoCloseable {
+    /** Sockets beyond the limit, kept just long enough to tell their owners why they are refused. */
+    public static final int SPARE_SOCKETS = 128;
+
+    private final int maxConnections;
+    private final Set<Connection> greeting = new LinkedHashSet<>();
+    private final Set<Connection> open = new HashSet<>();
+    private @Nullable Channel channel;
+
+    Listener(int maxConnections) {
+        this.maxConnections = maxConnections;
+    }
+
+    public synchronized int port() {
+        return ((java.net.InetSocketAddress) Objects.requireNonNull(channel).localAddress()).getPort();
+    }
+
+    public synchronized int openConnections() {
+        return open.size();
+    }
+
+    /** Stops listening, and closes the connections. */
+    @Override
+    public synchronized void close() {
+        if (channel != null && channel.isOpen()) {
+            channel.close();
+        }
+        greeting.forEach(Connection::close);
+        open.forEach(Connection::close);
+    }
+
+    synchronized void bound(Channel listening) {
+        channel = listening;
+    }
+
+    synchronized void arrive(Connection connection) {
+        if (greeting.size() + open.size() >= maxConnections + SPARE_SOCKETS) {
+            Connection oldest = greeting.iterator().next();
+            greeting.remove(oldest);
+            oldest.loop()
+                    .execute(() -> oldest.fail(
+                            new TransportException(Reason.OVERLOADED, "too many handshakes are under way")));
+        }
+        greeting.add(connection);
+    }
+
+    synchronized void admit(Connection connection) throws TransportException {
+        if (open.size() >= maxConnections || !greeting.remove(connection)) {
+            throw new TransportException(
+                    Reason.OVERLOADED,
+                    "the node already holds its limit of " + maxConnections
+                            + " connections. Use another member's node.");
+        }
+        open.add(connection);
+    }
+
+    synchronized void leave(Connection connection) {
+        greeting.remove(connection);
+        open.remove(connection);
+    }
+}

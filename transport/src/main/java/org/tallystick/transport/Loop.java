@@ -1,0 +1,46 @@
+package org.tallystick.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** One network thread. State touched only by its tasks and its connections' handlers needs no lock. */
+public final class Loop implements Executor {
+    final EventLoop eventLoop;
+    private final int index;
+
+    Loop(EventLoop eventLoop, int index) {
+        this.eventLoop = eventLoop;
+        this.index = index;
+    }
+
+    /** Its place in {@link Transport#loops}. */
+    public int index() {
+        return index;
+    }
+
+    public boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
+    }
+
+    /** Runs the task later, never within this call. Once the transport is closed, tasks are dropped. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException closed) {
+            // Its connections are gone too, so nothing is left for the task to do.
+        }
+    }
+
+    public Future<?> schedule(Runnable task, long delayMicros) {
+        try {
+            return eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(closed);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package org.tallystick.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.transport.TransportException.Reason;
+
+/** A fixed set of network threads, which any number of identities and connections may share. Thread-safe. */
+public final class Transport implements AutoCloseable {
+    /** For all the unfinished large frames of one listener's connections. */
+    private static final long FRAME_BUDGET_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 4, 1024L * Limits.MIB);
+
+    /** Short turns, so that one busy connection cannot hold up the others on its loop. */
+    private static final int READS_PER_TURN = 4;
+
+    private static final int ACCEPT_BACKLOG = 4096;
+
+    private final boolean usesEpoll;
+    private final EventLoopGroup group;
+    private final List<Loop> loops = new ArrayList<>();
+    private final IdentityHashMap<EventLoop, Loop> loopsByThread = new IdentityHashMap<>();
+    private final AtomicInteger turn = new AtomicInteger();
+    private final Tls tls;
+    private final List<SslContext> contexts = new CopyOnWriteArrayList<>();
+
+    /** The threads are daemons, named after {@code name}. */
+    public Transport(String name, int threads) {
+        this(name, threads, true);
+    }
+
+    Transport(String name, int threads, boolean prefersNative) {
+        usesEpoll = prefersNative && Epoll.isAvailable();
+        group = new MultiThreadIoEventLoopGroup(
+                threads,
+                new DefaultThreadFactory(name, true),
+                usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        group.forEach(executor -> loops.add(new Loop((EventLoop) executor, loops.size())));
+        loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
+        tls = new Tls(prefersNative);
+        contexts.add(tls.clientContext());
+    }
+
+    public List<Loop> loops() {
+        return Collections.unmodifiableList(loops);
+    }
+
+    /** Each loop in turn. */
+    public Loop nextLoop() {
+        return loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
+    }
+
+    /** Connects an app to a node's client address in the roster. The outcome goes to the handler. */
+    public Connection connect(Loop loop, Identity self, Peer.Node node, LinkLimits limits, ConnectionHandler handler) {
+        Address address = self.roster().group(node.group()).node(node.member()).clientAddress();
+        return connect(loop, self, node, address, 0, limits, handler);
+    }
+
+    /** Connects to {@code address}, where only {@code node} will be accepted. The outcome goes to the handler. */
+    public Connection connect(
+            Loop loop,
+            Identity self,
+            Peer.Node node,
+            Address address,
+            int lane,
+            LinkLimits limits,
+            ConnectionHandler handler) {
+        var greeting = new Greeting.Caller(self.roster(), node, lane, handler);
+        return connect(loop, self.certificate(), address, limits, greeting);
+    }
+
+    Connection connect(
+            Loop loop, X509Certificate certificate, Address address, LinkLimits limits, Greeting.Caller greeting) {
+        SocketChannel channel;
+        try {
+            channel = usesEpoll ? new EpollSocketChannel() : new NioSocketChannel();
+        } catch (ChannelException outOfFiles) {
+            var failed = new Connection(new io.netty.channel.local.LocalChannel(), loop, limits);
+            loop.execute(() -> greeting.onFailed(failed, unreachable(address, outOfFiles)));
+            return failed;
+        }
+        configure(channel);
+        var connection = new Connection(channel, loop, limits);
+        loop.execute(() -> {
+            loop.eventLoop.register(channel);
+            var unlimited = new AtomicLong(Long.MAX_VALUE);
+            new ChannelDriver(
+                            connection, tls.clientHandler(channel, certificate), greeting.roster(), greeting, unlimited)
+                    .start();
+            Resolver.resolve(
+                    address,
+                    loop,
+                    resolved -> channel.connect(resolved).addListener(attempt -> {
+                        if (!attempt.isSuccess()) {
+                            connection.fail(unreachable(address, attempt.cause()));
+                        }
+                    }));
+        });
+        return connection;
+    }
+
+    /** Accepts at most {@code maxConnections}, spread over the loops. Throws if the address cannot be bound. */
+    public Listener listen(
+            InetSocketAddress address, Identity self, LinkLimits limits, int maxConnections, Acceptor acceptor)
+            throws IOException {
+        SslContext context = tls.serverContext(self.certificate());
+        contexts.add(context);
+        var listener = new Listener(maxConnections);
+        var greeting = new Greeting.Callee(acceptor, listener);
+        var frameBudget = new AtomicLong(FRAME_BUDGET_BYTES);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(group)
+                .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        configure(channel);
+                        var connection = new Connection(
+                                channel, Objects.requireNonNull(loopsByThread.get(channel.eventLoop())), limits);
+                        listener.arrive(connection);
+                        channel.closeFuture().addListener(closed -> listener.leave(connection));
+                        new ChannelDriver(
+                                        connection,
+                                        context.newHandler(channel.alloc()),
+                                        self.roster(),
+                                        greeting,
+                                        frameBudget)
+                                .start();
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(String.valueOf(binding.cause().getMessage()), binding.cause());
+        }
+        listener.bound(binding.channel());
+        return listener;
+    }
+
+    /** Closes every connection and, unless it is called from one of them, waits for the threads to end. */
+    @Override
+    public void close() {
+        var ended = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        if (loops.stream().noneMatch(Loop::isCurrentThread) && ended.awaitUninterruptibly(5, TimeUnit.SECONDS)) {
+            contexts.removeIf(context -> ReferenceCountUtil.release(context) || true);
+        }
+    }
+
+    private static void configure(SocketChannel channel) {
+        channel.config()
+                .setTcpNoDelay(true)
+                .setKeepAlive(true)
+                .setConnectTimeoutMillis(0)
+                .setAllocator(PooledByteBufAllocator.DEFAULT)
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 256 * Limits.KIB)
+                        .maxMessagesPerRead(READS_PER_TURN));
+    }
+
+    private static TransportException unreachable(Address address, Throwable cause) {
+        return new TransportException(
+                Reason.UNREACHABLE,
+                "cannot connect to " + address + ": "
+                        + Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
+                cause);
+    }
+}

@@ -1,0 +1,87 @@
+package org.tallystick.transport.config;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Reads a JSON file strictly, and writes one so that a crash leaves either the old file or the new. */
+public final class JsonFile {
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private JsonFile() {}
+
+    /** @param kind what the file should be, for error messages: "roster", for instance */
+    public static <T> T read(Path file, String kind, Function<Section, T> parse) {
+        String where = "The " + kind + " " + file;
+        try {
+            return Section.parse(JSON.readTree(Files.readAllBytes(file)), file, where, "", parse);
+        } catch (NoSuchFileException e) {
+            throw new ConfigException(where + " does not exist. Check the path.", e);
+        } catch (JsonProcessingException e) {
+            // Jackson's own message quotes the text, which may be a secret key.
+            JsonLocation at = e.getLocation();
+            String position = at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
+            throw new ConfigException(where + " is not valid JSON, or repeats a setting," + position + ".");
+        } catch (IOException e) {
+            throw new ConfigException(where + " cannot be read: " + e, e);
+        }
+    }
+
+    public static ObjectNode newObject() {
+        return JSON.createObjectNode();
+    }
+
+    public static void write(Path file, ObjectNode content) {
+        write(file, content, "rw-r--r--");
+    }
+
+    /** Only the file's owner can read it, from the moment that it exists. */
+    public static void writeSecret(Path file, ObjectNode content) {
+        write(file, content, "rw-------");
+    }
+
+    /** How {@code file} should name {@code target}, so that their folder can be moved. */
+    public static String relative(Path file, Path target) {
+        return folderOf(file).relativize(target.toAbsolutePath().normalize()).toString();
+    }
+
+    static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
+    }
+
+    private static void write(Path file, ObjectNode content, String permissions) {
+        try {
+            // A temporary file starts out readable by its owner alone.
+            Path draft = Files.createTempFile(Files.createDirectories(folderOf(file)), ".draft", null);
+            Files.writeString(draft, content.toPrettyString() + "\n");
+            try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+                channel.force(true);
+            }
+            if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ConfigException("Cannot write " + file + ": " + e, e);
+        }
+    }
+}
