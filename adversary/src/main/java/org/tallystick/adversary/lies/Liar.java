@@ -2,6 +2,7 @@ package org.tallystick.adversary.lies;
 
 import java.util.BitSet;
 import java.util.List;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.Switchboard;
 import org.tallystick.consensus.Seat;
@@ -26,6 +27,19 @@ public record Liar(Seat seat, List<SigningKey> keys, Switchboard switches) {
 
     Envelope envelope(List<Statement> statements) {
         return envelope(member(), member(), statements);
+    }
+
+    /** Leaves out the slices of the next member's apps, while this member censors. */
+    List<Submission> uncensored(List<Submission> submissions) {
+        if (!switches.isOn(Fault.CENSOR)) {
+            return submissions;
+        }
+        int victim = (member() + 1) % seat.size();
+        List<Submission> kept = submissions.stream()
+                .filter(slice -> slice.header().publisher().app().member() != victim)
+                .toList();
+        switches.fire(Fault.CENSOR, submissions.size() - kept.size());
+        return kept;
     }
 
     /** This member and all who have the fault with it. */

@@ -1,0 +1,83 @@
+package org.tallystick.adversary.lies;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.adversary.Fault;
+import org.tallystick.adversary.Switchboard;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/** Censors, equivocates and tampers between a node and its peers. Heartbeats are never touched. Thread-safe. */
+public final class PeerLies {
+    private final Liar liar;
+    private final Forger forger;
+    private final Equivocator equivocator;
+    private final Spammer spammer;
+
+    public PeerLies(Liar liar, Spammer spammer) {
+        this.liar = liar;
+        this.forger = new Forger(liar);
+        this.equivocator = new Equivocator(liar);
+        this.spammer = spammer;
+    }
+
+    /** What the node is shown in place of a peer's message; null for nothing. */
+    public @Nullable PeerMessage onReceive(PeerMessage message) {
+        if (message instanceof Proposal proposal) {
+            if (liar.switches().isOn(Fault.EQUIVOCATE)) {
+                equivocator.overhear(proposal);
+            }
+            if (liar.switches().isOn(Fault.SPAM)) {
+                spammer.overhear(proposal);
+            }
+        } else if (message instanceof Relay relay && liar.switches().isOn(Fault.CENSOR)) {
+            List<Submission> kept = liar.uncensored(relay.submissions());
+            return kept.isEmpty() ? null : new Relay(kept);
+        }
+        return message;
+    }
+
+    /** What {@code peer} is sent in place of the node's message; null for nothing. */
+    public @Nullable PeerMessage onSend(int peer, PeerMessage message) {
+        Switchboard switches = liar.switches();
+        if (message instanceof Envelope || switches.isOn(Fault.SPAM)) {
+            spammer.overhear(message);
+        }
+        return switch (message) {
+            case Proposal proposal when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, proposal);
+            case Envelope envelope when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, envelope);
+            case HistoryReply reply when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
+            case LockChain chain when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
+            default -> message;
+        };
+    }
+
+    private @Nullable PeerMessage tampered(HistoryReply reply) {
+        liar.switches().fire(Fault.TAMPER, 1);
+        var random = ThreadLocalRandom.current();
+        var ranges = new ArrayList<>(reply.ranges());
+        int victim = random.nextInt(ranges.size());
+        switch (random.nextInt(8)) {
+            case 0 -> {
+                return null;
+            }
+            case 1 -> ranges.remove(victim);
+            default -> ranges.set(victim, forger.forge(ranges.get(victim)));
+        }
+        return new HistoryReply(reply.id(), ranges);
+    }
+
+    private PeerMessage tampered(LockChain chain) {
+        liar.switches().fire(Fault.TAMPER, 1);
+        CertifiedRange forged = forger.forge(new CertifiedRange(chain.batches(), chain.proof()));
+        return new LockChain(forged.certificate(), forged.batches());
+    }
+}
