@@ -26,9 +26,9 @@ final class BlockReader {
                 case RECEIPT -> events.receipt(message(), number(), fingerprint(), blob());
                 case SUBSCRIBED -> events.subscribed(small(), small(), number());
                 case ACCEPTED -> events.accepted(small(), message(), number(), fingerprint());
-                case GAP_REPORTED -> events.gapReported(small(), small(), number());
+                case GAP_REPORTED -> events.gapReported(small(), small(), number(), number());
                 case READ_BACK -> events.readBack(small(), message(), number(), fingerprint());
-                case READ_BACK_GAP -> events.readBackGap(small(), small(), number());
+                case READ_BACK_GAP -> events.readBackGap(small(), small(), number(), number());
                 case FAULT -> events.fault(new Fault(Fault.Effect.values()[small()], members(), number(), number()));
                 case ENDED -> events.ended(number());
             }

@@ -42,13 +42,13 @@ public interface Events {
     default void accepted(int subscriber, Message message, long offset, long chainHash) {}
 
     /** The library told a subscriber that the offsets before {@code resumeOffset} were deleted. */
-    default void gapReported(int subscriber, int partition, long resumeOffset) {}
+    default void gapReported(int subscriber, int partition, long resumeOffset, long atMs) {}
 
     /** After the load: a message read from this member alone. Each partition is read in order, once per member. */
     default void readBack(int member, Message message, long offset, long chainHash) {}
 
     /** After the load: this member showed that the offsets before {@code resumeOffset} were deleted. */
-    default void readBackGap(int member, int partition, long resumeOffset) {}
+    default void readBackGap(int member, int partition, long resumeOffset, long atMs) {}
 
     default void fault(Fault fault) {}
 

@@ -52,13 +52,13 @@ public final class History implements AutoCloseable {
     /** Replays one shard's events, file by file, each file's in the order recorded. */
     public void replay(int shard, Events events) throws IOException {
         for (Place place : shards.get(shard)) {
-            ByteBuffer bytes = read(place.path(), place.file(), place.position(), place.length());
+            byte[] bytes = read(place.path(), place.file(), place.position(), place.length());
             var crc = new CRC32C();
-            crc.update(bytes.array());
+            crc.update(bytes);
             if ((int) crc.getValue() != place.crc()) {
                 throw unusable(place.path(), "is damaged near byte " + place.position());
             }
-            new BlockReader(bytes.array()).replay(events);
+            new BlockReader(bytes).replay(events);
         }
     }
 
@@ -75,7 +75,7 @@ public final class History implements AutoCloseable {
         long size = file.size();
         long position = 0;
         while (true) {
-            ByteBuffer header = read(path, file, position, Block.HEADER_BYTES);
+            var header = ByteBuffer.wrap(read(path, file, position, Block.HEADER_BYTES));
             int shard = header.getInt(0);
             int length = header.getInt(4);
             position += Block.HEADER_BYTES;
@@ -90,14 +90,14 @@ public final class History implements AutoCloseable {
         }
     }
 
-    private static ByteBuffer read(Path path, FileChannel file, long position, int length) throws IOException {
+    private static byte[] read(Path path, FileChannel file, long position, int length) throws IOException {
         var bytes = ByteBuffer.allocate(length);
         while (bytes.hasRemaining()) {
             if (file.read(bytes, position + bytes.position()) < 0) {
                 throw unusable(path, "was never closed: the process that wrote it died or ran out of disk");
             }
         }
-        return bytes;
+        return bytes.array();
     }
 
     private static IOException unusable(Path path, String why) {

@@ -77,7 +77,12 @@ public final class Recorder implements Events, AutoCloseable {
 
     @Override
     public void subscribed(int subscriber, int partition, long fromOffset) {
-        position(Kind.SUBSCRIBED, subscriber, partition, fromOffset);
+        append(
+                shardOf(partition),
+                block -> block.start(Kind.SUBSCRIBED)
+                        .number(subscriber)
+                        .number(partition)
+                        .number(fromOffset));
     }
 
     @Override
@@ -86,8 +91,8 @@ public final class Recorder implements Events, AutoCloseable {
     }
 
     @Override
-    public void gapReported(int subscriber, int partition, long resumeOffset) {
-        position(Kind.GAP_REPORTED, subscriber, partition, resumeOffset);
+    public void gapReported(int subscriber, int partition, long resumeOffset, long atMs) {
+        gap(Kind.GAP_REPORTED, subscriber, partition, resumeOffset, atMs);
     }
 
     @Override
@@ -96,8 +101,8 @@ public final class Recorder implements Events, AutoCloseable {
     }
 
     @Override
-    public void readBackGap(int member, int partition, long resumeOffset) {
-        position(Kind.READ_BACK_GAP, member, partition, resumeOffset);
+    public void readBackGap(int member, int partition, long resumeOffset, long atMs) {
+        gap(Kind.READ_BACK_GAP, member, partition, resumeOffset, atMs);
     }
 
     @Override
@@ -153,10 +158,14 @@ public final class Recorder implements Events, AutoCloseable {
                         .fingerprint(chainHash));
     }
 
-    private void position(Kind kind, int reader, int partition, long offset) {
+    private void gap(Kind kind, int reader, int partition, long offset, long atMs) {
         append(
                 shardOf(partition),
-                block -> block.start(kind).number(reader).number(partition).number(offset));
+                block -> block.start(kind)
+                        .number(reader)
+                        .number(partition)
+                        .number(offset)
+                        .number(atMs));
     }
 
     private static int shardOf(int partition) {
@@ -185,7 +194,7 @@ public final class Recorder implements Events, AutoCloseable {
             return;
         }
         try {
-            file.write(block.array(), 0, block.limit());
+            file.write(block.array(), block.arrayOffset(), block.limit());
         } catch (IOException e) {
             // Callers are often a library's callbacks, which would swallow an exception. close() reports it.
             failure = e;

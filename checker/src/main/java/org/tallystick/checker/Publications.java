@@ -1,0 +1,127 @@
+package org.tallystick.checker;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.checker.history.Message;
+
+/** What the publishers of one partition sent and got back. */
+final class Publications {
+    /** All sends of one message. */
+    static final class Sends {
+        final Message message;
+        int count;
+        int acknowledgements;
+        int abandoned;
+        long firstSentMs = Long.MAX_VALUE;
+        long lastSentMs;
+        long firstAcknowledgedMs = Long.MAX_VALUE;
+        long offset;
+        long chainHash;
+
+        @Nullable
+        String error;
+
+        Sends(Message message) {
+            this.message = message;
+        }
+    }
+
+    private final Findings findings;
+    // In order of first mention, so that the examples in a verdict are the earliest ones.
+    private final Map<Message, Sends> byMessage = new LinkedHashMap<>();
+    private @Nullable Map<Long, Message> byContent;
+
+    Publications(Findings findings) {
+        this.findings = findings;
+    }
+
+    /** An answer may be recorded before its send, so any event may be the first to mention a message. */
+    Sends of(Message message) {
+        return byMessage.computeIfAbsent(message, Sends::new);
+    }
+
+    void sent(Message message, long atMs) {
+        Sends sends = of(message);
+        sends.count++;
+        sends.firstSentMs = Math.min(sends.firstSentMs, atMs);
+        sends.lastSentMs = Math.max(sends.lastSentMs, atMs);
+    }
+
+    void acknowledged(Message message, long offset, long chainHash, long atMs) {
+        Sends sends = of(message);
+        sends.firstAcknowledgedMs = Math.min(sends.firstAcknowledgedMs, atMs);
+        if (sends.acknowledgements++ == 0) {
+            sends.offset = offset;
+            sends.chainHash = chainHash;
+        } else if (sends.offset != offset || sends.chainHash != chainHash) {
+            findings.report(
+                    Violation.RESEND_MOVED,
+                    () -> "%s was acknowledged at offset %d under chain hash %x, and at %d under %x"
+                            .formatted(message, sends.offset, sends.chainHash, offset, chainHash));
+        }
+    }
+
+    @Nullable
+    Sends find(Message message) {
+        Sends sends = byMessage.get(message);
+        return sends == null || sends.count == 0 ? null : sends;
+    }
+
+    /** A message that was sent with these bytes. Only needed to name a violation, so the index is built late. */
+    @Nullable
+    Message withContent(long content) {
+        if (byContent == null) {
+            byContent = new HashMap<>();
+            for (Sends sends : byMessage.values()) {
+                if (sends.count > 0) {
+                    byContent.putIfAbsent(sends.message.content(), sends.message);
+                }
+            }
+        }
+        return byContent.get(content);
+    }
+
+    List<Sends> acknowledged() {
+        return byMessage.values().stream()
+                .filter(sends -> sends.acknowledgements > 0)
+                .toList();
+    }
+
+    /** Checks what needs no reader: that answers came when they had to, and only when they could. */
+    void judge(Timeline timeline) {
+        for (Sends sends : byMessage.values()) {
+            findings.sent += Math.min(1, sends.count);
+            if (sends.acknowledgements > 0) {
+                judgeAcknowledged(sends, timeline);
+            }
+            int unanswered = Math.max(0, sends.count - sends.acknowledgements);
+            findings.unanswered += unanswered;
+            if (unanswered <= sends.abandoned) {
+                continue;
+            }
+            if (sends.error != null) {
+                findings.report(Violation.NEVER_ACKNOWLEDGED, () -> sends.message + " failed: " + sends.error);
+            } else if (timeline.answerWasOwed(sends.lastSentMs)) {
+                findings.report(
+                        Violation.NEVER_ACKNOWLEDGED,
+                        () -> "%s, sent at %d, got no answer".formatted(sends.message, sends.lastSentMs));
+            }
+        }
+    }
+
+    private void judgeAcknowledged(Sends sends, Timeline timeline) {
+        findings.acknowledged++;
+        findings.resendsAcknowledged += sends.acknowledgements - 1;
+        if (sends.count == 0) {
+            findings.report(Violation.NEVER_PUBLISHED, () -> sends.message + " was acknowledged but never sent");
+        } else if (timeline.lackedQuorumThroughout(sends.firstSentMs, sends.firstAcknowledgedMs)) {
+            findings.report(
+                    Violation.ACKNOWLEDGED_WITHOUT_QUORUM,
+                    () -> "%s was first sent at %d and acknowledged at %d"
+                            .formatted(sends.message, sends.firstSentMs, sends.firstAcknowledgedMs));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.tallystick.checker;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.tallystick.checker.history.Events;
+import org.tallystick.checker.history.History;
+import org.tallystick.checker.history.Message;
+
+/** Judges the partitions of one shard. It reads the shard twice: the publishers' side, then the readers'. */
+final class ShardJudge {
+    private final Rules rules;
+    private final Timeline timeline;
+    private final Findings findings = new Findings();
+    private final Map<Integer, PartitionLog> logs = new HashMap<>();
+
+    ShardJudge(Rules rules, Timeline timeline) {
+        this.rules = rules;
+        this.timeline = timeline;
+    }
+
+    Findings judge(History history, int shard) throws IOException {
+        history.replay(shard, new PublisherSide());
+        history.replay(shard, new ReaderSide());
+        logs.values().forEach(log -> log.judge(rules, timeline));
+        return findings;
+    }
+
+    private PartitionLog log(int partition) {
+        return logs.computeIfAbsent(partition, key -> new PartitionLog(key, findings));
+    }
+
+    private final class PublisherSide implements Events {
+        @Override
+        public void sent(Message message, long atMs) {
+            log(message.partition()).publications.sent(message, atMs);
+        }
+
+        @Override
+        public void acknowledged(Message message, long offset, long chainHash, long atMs) {
+            log(message.partition()).publications.acknowledged(message, offset, chainHash, atMs);
+        }
+
+        @Override
+        public void failed(Message message, String error) {
+            log(message.partition()).publications.of(message).error = error;
+        }
+
+        @Override
+        public void abandoned(Message message) {
+            log(message.partition()).publications.of(message).abandoned++;
+        }
+    }
+
+    private final class ReaderSide implements Events {
+        @Override
+        public void subscribed(int subscriber, int partition, long fromOffset) {
+            log(partition).subscriber(subscriber).seek(fromOffset);
+        }
+
+        @Override
+        public void accepted(int subscriber, Message message, long offset, long chainHash) {
+            PartitionLog log = log(message.partition());
+            log.read(log.subscriber(subscriber), message, offset, chainHash);
+            findings.delivered++;
+        }
+
+        @Override
+        public void gapReported(int subscriber, int partition, long resumeOffset, long atMs) {
+            log(partition).subscriber(subscriber).gapReported(resumeOffset, atMs);
+        }
+
+        @Override
+        public void readBack(int member, Message message, long offset, long chainHash) {
+            PartitionLog log = log(message.partition());
+            log.read(log.readBack(member), message, offset, chainHash);
+            findings.readBack++;
+        }
+
+        @Override
+        public void readBackGap(int member, int partition, long resumeOffset, long atMs) {
+            log(partition).readBack(member).gapReported(resumeOffset, atMs);
+        }
+    }
+}
