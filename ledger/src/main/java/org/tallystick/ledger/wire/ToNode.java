@@ -55,7 +55,8 @@ public sealed interface ToNode extends Encodable {
 
     /**
      * Adds to the connection's credit, which starts at 0. A node delivers while the credit is above 0, and takes each
-     * range's {@link CertifiedRange#sizeBytes} from it, so one range may overdraw it. The governance log is free.
+     * range's {@link CertifiedRange#sizeBytes} from it. The last range, and up to four that are being read from
+     * the disk, may overdraw it. The governance log is free.
      */
     record Credit(int bytes) implements ToNode {
         @Override

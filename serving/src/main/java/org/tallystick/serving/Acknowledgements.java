@@ -1,0 +1,52 @@
+package org.tallystick.serving;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.wire.ToClient;
+
+/** Knows where each publisher has published, and tells those connections as soon as a slice of it is certified. */
+final class Acknowledgements {
+    private final Map<PublisherId, List<Session>> sessions = new HashMap<>();
+    private final Counters counters;
+
+    Acknowledgements(Counters counters) {
+        this.counters = counters;
+    }
+
+    void add(PublisherId publisher, Session session) {
+        sessions.computeIfAbsent(publisher, _ -> new ArrayList<>(1)).add(session);
+    }
+
+    void remove(PublisherId publisher, Session session) {
+        sessions.computeIfPresent(publisher, (_, known) -> {
+            known.remove(session);
+            return known.isEmpty() ? null : known;
+        });
+    }
+
+    List<Session> sessionsOf(PublisherId publisher) {
+        return sessions.getOrDefault(publisher, List.of());
+    }
+
+    /** The certificate shows that a quorum has the batch on disk (P1), so this node's own disk need not be awaited. */
+    void onCertified(Announcement announcement) {
+        if (sessions.isEmpty()) {
+            return;
+        }
+        for (int batch = 0; batch < announcement.batches.size(); batch++) {
+            List<Slice> slices = announcement.batches.get(batch).slices();
+            for (int slice = 0; slice < slices.size(); slice++) {
+                List<Session> waiting = sessions.get(slices.get(slice).header().publisher());
+                if (waiting != null) {
+                    var reply = new Reply(ToClient.Logged.of(announcement.range(), batch, slice));
+                    waiting.forEach(session -> session.send(reply));
+                    counters.slicesAcknowledged.increment();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package org.tallystick.serving;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's subscriptions by partition. The stored log always trails a busy partition, so a subscriber that read only
+ * from it would never reach the head. While one is behind, the partition's latest announcements are therefore kept, and
+ * it crosses over to them. They are only a cache: what is evicted is read from the disk.
+ */
+final class Feeds {
+    /** What an announcement holds on the heap besides its batches' bytes. */
+    private static final int OVERHEAD_BYTES = 2048;
+
+    private static final class Feed {
+        final List<Subscription> subscriptions = new ArrayList<>(1);
+        /** By last height. */
+        final NavigableMap<Long, Announcement> recent = new TreeMap<>();
+    }
+
+    private final long maxRecentBytes;
+    private final LinkedHashSet<Announcement> oldestFirst = new LinkedHashSet<>();
+    private @Nullable Feed[] byPartition = new Feed[0];
+    private long recentBytes;
+
+    Feeds(long maxRecentBytes) {
+        this.maxRecentBytes = maxRecentBytes;
+    }
+
+    /** The partition must be hosted, which bounds the table. */
+    void add(Subscription subscription) {
+        int partition = subscription.partition;
+        if (partition >= byPartition.length) {
+            byPartition = Arrays.copyOf(byPartition, Math.max(partition + 1, 2 * byPartition.length));
+        }
+        Feed feed = byPartition[partition];
+        if (feed == null) {
+            feed = new Feed();
+            byPartition[partition] = feed;
+        }
+        subscription.indexInFeed = feed.subscriptions.size();
+        feed.subscriptions.add(subscription);
+    }
+
+    void remove(Subscription subscription) {
+        Feed feed = existing(subscription.partition);
+        Subscription last = feed.subscriptions.removeLast();
+        if (subscription.indexInFeed < feed.subscriptions.size()) {
+            last.indexInFeed = subscription.indexInFeed;
+            feed.subscriptions.set(last.indexInFeed, last);
+        }
+        if (feed.subscriptions.isEmpty()) {
+            forgetRecent(feed);
+            byPartition[subscription.partition] = null;
+        }
+    }
+
+    void onCertified(Announcement announcement) {
+        Feed feed = announcement.partition < byPartition.length ? byPartition[announcement.partition] : null;
+        if (feed == null) {
+            return;
+        }
+        boolean allHaveIt = true;
+        for (Subscription subscription : feed.subscriptions) {
+            allHaveIt &= subscription.owner.offer(subscription, announcement);
+        }
+        if (allHaveIt) {
+            forgetRecent(feed);
+        } else {
+            keep(feed, announcement);
+        }
+    }
+
+    @Nullable
+    Delivery recentAfter(Subscription subscription) {
+        Map.Entry<Long, Announcement> next =
+                existing(subscription.partition).recent.higherEntry(subscription.height);
+        return next != null && next.getValue().holdsBatchAfter(subscription.height)
+                ? next.getValue().after(subscription.height)
+                : null;
+    }
+
+    void onCaughtUp(Subscription subscription) {
+        Feed feed = existing(subscription.partition);
+        if (!feed.recent.isEmpty() && feed.subscriptions.stream().noneMatch(other -> other.isCatchingUp)) {
+            forgetRecent(feed);
+        }
+    }
+
+    private void keep(Feed feed, Announcement announcement) {
+        feed.recent.put(announcement.lastHeight, announcement);
+        oldestFirst.add(announcement);
+        recentBytes += announcement.sizeBytes + OVERHEAD_BYTES;
+        while (recentBytes > maxRecentBytes) {
+            Announcement oldest = oldestFirst.getFirst();
+            existing(oldest.partition).recent.remove(oldest.lastHeight);
+            release(oldest);
+        }
+    }
+
+    private void forgetRecent(Feed feed) {
+        if (!feed.recent.isEmpty()) {
+            feed.recent.values().forEach(this::release);
+            feed.recent.clear();
+        }
+    }
+
+    private void release(Announcement announcement) {
+        oldestFirst.remove(announcement);
+        recentBytes -= announcement.sizeBytes + OVERHEAD_BYTES;
+    }
+
+    private Feed existing(int partition) {
+        return Objects.requireNonNull(byPartition[partition]);
+    }
+}

@@ -1,0 +1,38 @@
+package org.tallystick.serving;
+
+import java.util.Arrays;
+import org.tallystick.ledger.governance.Topic;
+
+/** The partitions that this node hosts, and how far each has been announced as certified. */
+final class Heights {
+    /** By partition ID: the height plus one, so that 0 stands for a partition that is not hosted. */
+    private long[] entries = new long[0];
+
+    boolean isHosted(int partition) {
+        return partition < entries.length && entries[partition] > 0;
+    }
+
+    /** 0 for a partition that is empty or not hosted. */
+    long of(int partition) {
+        return isHosted(partition) ? entries[partition] - 1 : 0;
+    }
+
+    void add(Topic topic) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            raise(topic.partitionId(index), 0);
+        }
+    }
+
+    void raise(int partition, long height) {
+        if (partition >= entries.length) {
+            entries = Arrays.copyOf(entries, Math.max(partition + 1, 2 * entries.length));
+        }
+        entries[partition] = Math.max(entries[partition], height + 1);
+    }
+
+    Heights copy() {
+        var copy = new Heights();
+        copy.entries = entries.clone();
+        return copy;
+    }
+}

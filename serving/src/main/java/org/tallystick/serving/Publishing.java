@@ -1,0 +1,125 @@
+package org.tallystick.serving;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+/** One connection's slices on their way to the replica, and the answers to those that the replica did not take. */
+final class Publishing {
+    static final int MAX_PUBLISHERS = 1024;
+
+    private final Session session;
+    private final Shard shard;
+    private final AppId app;
+    private final Set<PublisherId> publishers = new LinkedHashSet<>();
+
+    Publishing(Session session, AppId app) {
+        this.session = session;
+        this.shard = session.shard;
+        this.app = app;
+    }
+
+    void publish(List<Submission> submissions) {
+        Refusal refusal = null;
+        for (Submission submission : submissions) {
+            // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.
+            if (refusal == null) {
+                refusal = submit(submission);
+            }
+            if (refusal != null) {
+                refuse(submission.header(), refusal);
+                refusal = refusal == Refusal.NOT_AUTHENTIC ? Refusal.BUSY : refusal;
+            }
+        }
+    }
+
+    private @Nullable Refusal submit(Submission submission) {
+        PublisherId publisher = submission.header().publisher();
+        if (!publisher.app().equals(app)) {
+            return Refusal.NOT_AUTHENTIC;
+        }
+        if (shard.standing != Standing.CURRENT) {
+            return Refusal.UNAVAILABLE;
+        }
+        if (!publishers.contains(publisher)) {
+            if (publishers.size() == MAX_PUBLISHERS) {
+                return Refusal.BUSY;
+            }
+            publishers.add(publisher);
+            shard.acknowledgements.add(publisher, session);
+        }
+        Authentic slice = shard.inspector.inspect(submission).orElse(null);
+        if (slice == null) {
+            return Refusal.NOT_AUTHENTIC;
+        }
+        if (!shard.host.submit(slice)) {
+            return Refusal.BUSY;
+        }
+        shard.counters.slicesTaken.increment();
+        return null;
+    }
+
+    /**
+     * P4: the client gets the slice that holds the sequence number, and with it the original offset. The publisher's
+     * latest slice follows, to prove how far the log has come and which session owns it.
+     */
+    void onPassed(SliceHeader slice) {
+        lookUp(slice, log -> log.slicesThatPassed(slice), found -> {
+            if (found.isEmpty()) {
+                refuse(slice, Refusal.UNAVAILABLE);
+            } else {
+                shard.counters.resendsAnswered.increment();
+                found.forEach(session::send);
+            }
+        });
+    }
+
+    void onRefused(SliceHeader slice, Refusal reason) {
+        refuse(slice, reason);
+        if (reason == Refusal.SEQUENCE_GAP && shard.mayAnswer()) {
+            int partition = slice.partition();
+            session.reads.add(
+                    partition,
+                    shard.heights.of(partition),
+                    log -> log.latestSlice(partition, slice.publisher()),
+                    latest -> latest.ifPresent(session::send),
+                    _ -> {});
+        }
+    }
+
+    private void lookUp(
+            SliceHeader slice, Function<LogReader, List<ToClient.Logged>> read, Consumer<List<ToClient.Logged>> then) {
+        if (!shard.mayAnswer()) {
+            refuse(slice, Refusal.UNAVAILABLE);
+            return;
+        }
+        session.reads.add(
+                slice.partition(),
+                shard.heights.of(slice.partition()),
+                read,
+                then,
+                problem -> refuse(slice, problem == Problem.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
+    }
+
+    private void refuse(SliceHeader slice, Refusal reason) {
+        shard.counters.slicesRefused.increment();
+        session.send(ToClient.Refused.of(slice, reason));
+    }
+
+    void close() {
+        publishers.forEach(publisher -> shard.acknowledgements.remove(publisher, session));
+        publishers.clear();
+    }
+}

@@ -1,0 +1,165 @@
+package org.tallystick.serving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Takes the replica's {@link Effects} that concern clients, and hands them to the shards once a turn. All but {@link
+ * #shard} is for the replica's thread, which pays one small object per announcement and one task per shard and turn.
+ */
+public final class Serving {
+    /** A shard whose thread is this far behind is skipped until it has drained, and then drops its connections. */
+    static final long MAX_BACKLOG_BYTES = 256L * Limits.MIB;
+
+    private static final int RECENT_BYTES = 64 * Limits.MIB;
+    private static final int EVENT_BYTES = 256;
+
+    private static final class Mailbox {
+        final Shard shard;
+        final AtomicLong backlogBytes = new AtomicLong();
+        boolean hasMissedTurns;
+
+        Mailbox(Shard shard) {
+            this.shard = shard;
+        }
+    }
+
+    private final int groupId;
+    private final Catalog catalog;
+    private final Heights heights = new Heights();
+    private final List<Mailbox> mailboxes = new ArrayList<>();
+    private Standing standing = Standing.CATCHING_UP;
+    private List<Announcement> announcements = new ArrayList<>();
+    private List<Consumer<Shard>> notices = new ArrayList<>();
+    private long turnBytes;
+
+    /** Makes one shard for each thread. {@code recovered} is what the replica starts from. */
+    public Serving(
+            Seat seat,
+            RecoveredState recovered,
+            Inspector inspector,
+            History history,
+            ServingHost host,
+            List<? extends ShardThread> threads) {
+        groupId = seat.groupId();
+        catalog = new Catalog(seat.roster());
+        if (groupId == 0) {
+            heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
+        }
+        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(heights::add));
+        for (RecoveredPartition partition : recovered.partitions()) {
+            ChainHead certified = partition.certified();
+            if (certified != null) {
+                heights.raise(partition.partition(), certified.height());
+            }
+        }
+        var counters = new Counters();
+        for (ShardThread thread : threads) {
+            mailboxes.add(new Mailbox(new Shard(
+                    inspector, history, host, thread, counters, heights.copy(), RECENT_BYTES / threads.size())));
+        }
+    }
+
+    /** The shard that runs on the thread with this index. */
+    public Shard shard(int index) {
+        return mailboxes.get(index).shard;
+    }
+
+    /** See {@link Effects#certified}. The list must not change afterwards. */
+    public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
+        var announcement = new Announcement(batches, range);
+        announcements.add(announcement);
+        turnBytes += announcement.sizeBytes;
+        heights.raise(announcement.partition, announcement.lastHeight);
+        if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
+            for (Batch batch : batches) {
+                for (Topic topic : hostedTopics(batch)) {
+                    heights.add(topic);
+                    notice(shard -> shard.onTopic(topic));
+                }
+            }
+        }
+    }
+
+    /** See {@link Effects#passed}. */
+    public void passed(SliceHeader slice) {
+        notice(shard -> shard.onPassed(slice));
+    }
+
+    /** See {@link Effects#refused}. */
+    public void refused(SliceHeader slice, Refusal reason) {
+        notice(shard -> shard.onRefused(slice, reason));
+    }
+
+    /** See {@link Effects#standingChanged}. */
+    public void standingChanged(Standing changed) {
+        standing = changed;
+        notice(shard -> shard.onStanding(changed));
+    }
+
+    /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
+    public void finishTurn() {
+        boolean hasNews = turnBytes > 0;
+        for (Mailbox mailbox : mailboxes) {
+            if (mailbox.hasMissedTurns) {
+                restartIfDrained(mailbox);
+            } else if (hasNews) {
+                post(mailbox, announcements, notices, turnBytes);
+            }
+        }
+        if (hasNews) {
+            announcements = new ArrayList<>();
+            notices = new ArrayList<>();
+            turnBytes = 0;
+        }
+    }
+
+    private static void post(Mailbox mailbox, List<Announcement> certified, List<Consumer<Shard>> rest, long bytes) {
+        if (mailbox.backlogBytes.get() > MAX_BACKLOG_BYTES) {
+            mailbox.hasMissedTurns = true;
+            return;
+        }
+        mailbox.backlogBytes.addAndGet(bytes);
+        mailbox.shard.thread.execute(() -> {
+            mailbox.backlogBytes.addAndGet(-bytes);
+            mailbox.shard.onTurn(certified, rest);
+        });
+    }
+
+    private void restartIfDrained(Mailbox mailbox) {
+        if (mailbox.backlogBytes.get() == 0) {
+            mailbox.hasMissedTurns = false;
+            Heights latest = heights.copy();
+            Standing present = standing;
+            mailbox.shard.thread.execute(() -> mailbox.shard.restart(latest, present));
+        }
+    }
+
+    private void notice(Consumer<Shard> notice) {
+        notices.add(notice);
+        turnBytes += EVENT_BYTES;
+    }
+
+    private List<Topic> hostedTopics(Batch governance) {
+        return catalog.apply(governance).stream()
+                .filter(topic -> topic.group() == groupId)
+                .toList();
+    }
+}

@@ -1,0 +1,25 @@
+package org.tallystick.serving;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.inspect.Authentic;
+
+/** What serving needs from its node. Every method is called from the shards' threads, and none may block. */
+public interface ServingHost {
+    /** Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again. */
+    boolean submit(Authentic slice);
+
+    /** Runs a task that may wait for the disk, on another thread. A shard has at most 16 unfinished. Drops none. */
+    void read(Runnable task);
+
+    /** Runs a short task on the replica's thread. A connection has at most one unfinished. Drops none. */
+    void withReplica(Consumer<Replica> task);
+
+    /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
+    Map<String, Long> counters();
+
+    /** A read found damage. The client has been sent elsewhere; the operator has yet to be told. */
+    void onDamage(int partition, DamagedHistoryException damage);
+}

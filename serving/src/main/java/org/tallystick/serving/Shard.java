@@ -1,0 +1,146 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+/** Some of a node's connections, and all the state that serves them. Use it only on its {@link ShardThread}. */
+public final class Shard {
+    /** What all its clients that have stopped reading may hold up together. */
+    static final long MAX_UNREAD_BYTES = 128L * Limits.MIB;
+
+    final Inspector inspector;
+    final ServingHost host;
+    final ShardThread thread;
+    final Counters counters;
+    final DiskReads reads;
+    final Feeds feeds;
+    final GovernanceCache governance = new GovernanceCache();
+    final Acknowledgements acknowledgements;
+    Heights heights;
+    Standing standing = Standing.CATCHING_UP;
+    long unreadBytes;
+
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private final ArrayDeque<Session> unsettled = new ArrayDeque<>();
+    private boolean isSettling;
+
+    Shard(
+            Inspector inspector,
+            History history,
+            ServingHost host,
+            ShardThread thread,
+            Counters counters,
+            Heights heights,
+            int recentBytes) {
+        this.inspector = inspector;
+        this.host = host;
+        this.thread = thread;
+        this.counters = counters;
+        this.heights = heights;
+        this.feeds = new Feeds(recentBytes);
+        this.acknowledgements = new Acknowledgements(counters);
+        this.reads = new DiskReads(history, host, thread, counters, this::settle);
+    }
+
+    /** Starts serving a connection on which {@code app} has proven its key and credential. */
+    public Session open(AppId app, ClientLink link) {
+        var session = new Session(this, app, link);
+        sessions.add(session);
+        counters.connections.increment();
+        session.send(new ToClient.StandingIs(standing));
+        settle();
+        return session;
+    }
+
+    /** Announcements go first, so that what a notice looks up in the log includes all of its own turn. */
+    void onTurn(List<Announcement> announcements, List<Consumer<Shard>> notices) {
+        boolean mayAnswer = mayAnswer();
+        for (Announcement announcement : announcements) {
+            heights.raise(announcement.partition, announcement.lastHeight);
+            if (mayAnswer) {
+                acknowledgements.onCertified(announcement);
+            }
+            feeds.onCertified(announcement);
+        }
+        notices.forEach(notice -> notice.accept(this));
+        settle();
+    }
+
+    void onTopic(Topic topic) {
+        heights.add(topic);
+    }
+
+    void onPassed(SliceHeader slice) {
+        for (Session session : acknowledgements.sessionsOf(slice.publisher())) {
+            session.publishing.onPassed(slice);
+        }
+    }
+
+    void onRefused(SliceHeader slice, Refusal reason) {
+        for (Session session : acknowledgements.sessionsOf(slice.publisher())) {
+            session.publishing.onRefused(slice, reason);
+        }
+    }
+
+    void onStanding(Standing changed) {
+        standing = changed;
+        var reply = new Reply(new ToClient.StandingIs(changed));
+        for (Session session : sessions) {
+            session.send(reply);
+            session.subscriptions.catchUp();
+        }
+    }
+
+    /** The shard has missed announcements, so it cannot tell what it owes its clients. They will connect again. */
+    void restart(Heights latest, Standing present) {
+        for (Session session : List.copyOf(sessions)) {
+            session.drop("the node fell too far behind with its clients");
+        }
+        heights = latest;
+        standing = present;
+    }
+
+    /** P7: a node that is catching up says nothing about the log. */
+    boolean mayAnswer() {
+        return standing != Standing.CATCHING_UP;
+    }
+
+    void settleLater(Session session) {
+        unsettled.add(session);
+    }
+
+    /**
+     * Ends every piece of work, with one flush for each connection that was written to. A link may call back from here,
+     * which is why nothing is flushed or closed while the shard walks its own collections.
+     */
+    void settle() {
+        if (isSettling) {
+            return;
+        }
+        isSettling = true;
+        try {
+            while (!unsettled.isEmpty()) {
+                unsettled.remove().settle();
+            }
+        } finally {
+            isSettling = false;
+        }
+    }
+
+    void forget(Session session) {
+        sessions.remove(session);
+        counters.connections.decrement();
+    }
+}

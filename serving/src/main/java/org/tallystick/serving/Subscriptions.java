@@ -1,0 +1,194 @@
+package org.tallystick.serving;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * One connection's subscriptions. One that is at the head gets each announcement as it comes. One that is behind, or
+ * whose client is not reading, holds no data: only its height, and a place in a queue where partitions take turns.
+ */
+final class Subscriptions {
+    static final int MAX_SUBSCRIPTIONS = 16_384;
+
+    private static final int MAX_READS = 4;
+    private static final int MIN_READ_BYTES = 16 * Limits.KIB;
+    private static final int MAX_READ_BYTES = 512 * Limits.KIB;
+    private static final long MAX_CREDIT_BYTES = 1L << 40;
+
+    private final Session session;
+    private final Shard shard;
+    private final Map<Integer, Subscription> byPartition = new LinkedHashMap<>();
+    private final LinkedHashSet<Subscription> behind = new LinkedHashSet<>();
+    private long creditBytes;
+    private int reads;
+    private boolean isWalkingQueue;
+
+    Subscriptions(Session session) {
+        this.session = session;
+        this.shard = session.shard;
+    }
+
+    void subscribe(ToNode.Subscribe request) {
+        session.send(new ToClient.Subscribed(request.id()));
+        for (PartitionHeight after : request.after()) {
+            int partition = after.partition();
+            unsubscribe(partition);
+            Problem problem = byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWith(partition) : Problem.BUSY;
+            if (problem != null) {
+                session.send(new ToClient.Failed(request.id(), partition, problem));
+                continue;
+            }
+            var subscription = new Subscription(this, request.id(), partition, after.height());
+            byPartition.put(partition, subscription);
+            shard.feeds.add(subscription);
+            shard.counters.subscriptions.increment();
+            queueIfBehind(subscription);
+        }
+        catchUp();
+    }
+
+    void unsubscribe(int partition) {
+        Subscription subscription = byPartition.remove(partition);
+        if (subscription != null) {
+            subscription.isEnded = true;
+            behind.remove(subscription);
+            shard.feeds.remove(subscription);
+            shard.counters.subscriptions.decrement();
+        }
+    }
+
+    void close() {
+        List.copyOf(byPartition.keySet()).forEach(this::unsubscribe);
+    }
+
+    void addCredit(int bytes) {
+        creditBytes = Math.min(creditBytes + bytes, MAX_CREDIT_BYTES);
+        catchUp();
+    }
+
+    /** Delivers the announcement if the subscription can take it now. False if it is left behind. */
+    boolean offer(Subscription subscription, Announcement announcement) {
+        if (subscription.height >= announcement.lastHeight) {
+            return true;
+        }
+        if (!subscription.isCatchingUp && mayDeliver(subscription)) {
+            // It was at the head, as it would be catching up otherwise.
+            deliver(subscription, announcement.after(subscription.height));
+            return true;
+        }
+        if (!subscription.isCatchingUp) {
+            // What stops it now also ends in a call to catchUp: credit, a drained link or a change of standing.
+            queueIfBehind(subscription);
+        }
+        return false;
+    }
+
+    /** Serves the queue until it is empty, or credit, the link or the allowance of reads runs out. */
+    void catchUp() {
+        if (isWalkingQueue) {
+            return;
+        }
+        isWalkingQueue = true;
+        while (!behind.isEmpty() && reads < MAX_READS && mayDeliver(behind.getFirst())) {
+            Subscription subscription = behind.removeFirst();
+            Delivery delivery = fromMemory(subscription);
+            if (delivery == null) {
+                read(subscription);
+            } else {
+                advance(subscription, delivery);
+            }
+        }
+        isWalkingQueue = false;
+    }
+
+    private @Nullable Delivery fromMemory(Subscription subscription) {
+        Delivery cached = isGovernance(subscription)
+                ? shard.governance.after(subscription.height, shard.heights.of(subscription.partition))
+                : null;
+        return cached != null ? cached : shard.feeds.recentAfter(subscription);
+    }
+
+    private void read(Subscription subscription) {
+        int partition = subscription.partition;
+        long after = subscription.height;
+        boolean isGovernance = isGovernance(subscription);
+        int limitBytes = isGovernance ? MAX_READ_BYTES : Math.clamp(creditBytes / 2, MIN_READ_BYTES, MAX_READ_BYTES);
+        reads++;
+        session.reads.add(
+                partition,
+                after + 1,
+                log -> StoredRange.read(log, partition, after, limitBytes),
+                stored -> {
+                    reads--;
+                    if (isGovernance) {
+                        shard.governance.remember(after, stored);
+                    }
+                    onRead(subscription, stored.delivery());
+                    catchUp();
+                },
+                problem -> {
+                    reads--;
+                    if (!subscription.isEnded) {
+                        unsubscribe(partition);
+                        session.send(new ToClient.Failed(subscription.id, partition, problem));
+                    }
+                    catchUp();
+                });
+    }
+
+    /** A finished read is sent even if the credit has run out since: live partitions could starve it otherwise. */
+    private void onRead(Subscription subscription, Delivery delivery) {
+        if (subscription.isEnded) {
+            return;
+        }
+        if (shard.mayAnswer()) {
+            advance(subscription, delivery);
+        } else {
+            queueIfBehind(subscription);
+        }
+    }
+
+    private void advance(Subscription subscription, Delivery delivery) {
+        deliver(subscription, delivery);
+        queueIfBehind(subscription);
+        if (!subscription.isCatchingUp) {
+            shard.feeds.onCaughtUp(subscription);
+        }
+    }
+
+    private void queueIfBehind(Subscription subscription) {
+        subscription.isCatchingUp = subscription.height < shard.heights.of(subscription.partition);
+        if (subscription.isCatchingUp && isGovernance(subscription)) {
+            // It needs no credit, so it must not wait behind those that do.
+            behind.addFirst(subscription);
+        } else if (subscription.isCatchingUp) {
+            behind.addLast(subscription);
+        }
+    }
+
+    private void deliver(Subscription subscription, Delivery delivery) {
+        subscription.height = delivery.lastHeight();
+        if (!isGovernance(subscription)) {
+            creditBytes -= delivery.sizeBytes();
+        }
+        shard.counters.deliveredBytes.add(delivery.sizeBytes());
+        session.send(delivery.reply());
+    }
+
+    private boolean mayDeliver(Subscription subscription) {
+        return (creditBytes > 0 || isGovernance(subscription)) && shard.mayAnswer() && session.isWritable();
+    }
+
+    private static boolean isGovernance(Subscription subscription) {
+        return subscription.partition == Catalog.GOVERNANCE_PARTITION;
+    }
+}
