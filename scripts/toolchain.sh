@@ -1,0 +1,77 @@
+# Sourced by ./tally and ./check. Finds a JDK 25 and Maven, or says how to get them.
+# It must run on macOS's bash 3.2 as well.
+
+required_java=25
+
+java_major_version() {
+    sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release" 2>/dev/null || true
+}
+
+jdk_candidates() {
+    echo "${JAVA_HOME:-}"
+    if command -v javac >/dev/null; then
+        dirname "$(dirname "$(readlink -f "$(command -v javac)" 2>/dev/null || echo /)")"
+    fi
+    printf '%s\n' /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+        /Library/Java/JavaVirtualMachines/*/Contents/Home \
+        "${HOME:-}"/Library/Java/JavaVirtualMachines/*/Contents/Home \
+        /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+        /usr/local/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+        "${SDKMAN_DIR:-${HOME:-}/.sdkman}"/candidates/java/* "${HOME:-}"/.jdks/*
+}
+
+# Exports JAVA_HOME. A JDK 25 wins over a later one, which the build's tools may not know yet.
+# TALLY_JAVA_HOME names the one JDK to consider.
+find_jdk() {
+    local candidate version later=""
+    while IFS= read -r candidate; do
+        [ -n "$candidate" ] && [ -x "$candidate/bin/javac" ] || continue
+        version=$(java_major_version "$candidate")
+        if [ "${version:-0}" -eq "$required_java" ]; then
+            export JAVA_HOME=$candidate
+            return
+        elif [ "${version:-0}" -gt "$required_java" ] && [ -z "$later" ]; then
+            later=$candidate
+        fi
+    done <<<"${TALLY_JAVA_HOME:-$(jdk_candidates)}"
+    if [ -n "$later" ]; then
+        export JAVA_HOME=$later
+        return
+    fi
+    cat >&2 <<MESSAGE
+Tallystick needs a JDK $required_java, and none was found${TALLY_JAVA_HOME:+ at TALLY_JAVA_HOME ($TALLY_JAVA_HOME)}. Your default Java can stay as it is.
+Install one in any of these ways, then run this again:
+
+  Debian, Ubuntu   sudo apt install openjdk-$required_java-jdk
+  Fedora           sudo dnf install java-$required_java-openjdk-devel
+  macOS            brew install --cask temurin@$required_java
+  anywhere         unpack one from https://adoptium.net/temurin/releases/?version=$required_java
+                   and set TALLY_JAVA_HOME to its folder
+MESSAGE
+    exit 1
+}
+
+# Sets $maven.
+find_maven() {
+    for maven in "$(command -v mvn || true)" "${MAVEN_HOME:-}/bin/mvn" /opt/homebrew/bin/mvn \
+        "${SDKMAN_DIR:-${HOME:-}/.sdkman}/candidates/maven/current/bin/mvn"; do
+        if [ -n "$maven" ] && [ -x "$maven" ]; then
+            # Maven's own libraries would make the JDK print warnings that have nothing to do with this project.
+            export MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true ${MAVEN_OPTS:-}"
+            return
+        fi
+    done
+    cat >&2 <<MESSAGE
+Tallystick is built with Maven 3.8 or later, and none was found. Install it, then run this again:
+
+  Debian, Ubuntu   sudo apt install maven
+  Fedora           sudo dnf install maven
+  macOS            brew install maven
+  anywhere         unpack it from https://maven.apache.org/download.cgi and set MAVEN_HOME to its folder
+MESSAGE
+    exit 1
+}
+
+core_count() {
+    nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
+}
