@@ -1,0 +1,105 @@
+package org.tallystick.node;
+
+import java.nio.file.Path;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.JsonFile;
+import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.RosterFile;
+import org.tallystick.transport.config.Section;
+
+/**
+ * A node's one configuration file, read and checked. docs/node.md lists the settings.
+ *
+ * @param peerListen where to listen, if that differs from where the roster tells others to connect
+ * @param maxClients lowered at start if the limit on open files demands it
+ */
+public record NodeConfig(
+        Seat seat,
+        PrivateKeys keys,
+        Path dataFolder,
+        Address peerListen,
+        Address clientListen,
+        int maxClients,
+        Threads threads,
+        Tuning tuning) {
+
+    /**
+     * How many threads do each kind of work that can be shared out.
+     *
+     * @param clients for clients' connections: their signatures, receipts and deliveries
+     * @param proposals for hashing and checking leaders' proposals
+     * @param requests for checking the signatures of relayed slices
+     * @param readers for reading old batches from the disk
+     */
+    public record Threads(int clients, int proposals, int requests, int readers) {
+        private static final int MAX = 256;
+
+        public static Threads forCores(int cores) {
+            return new Threads(
+                    Math.clamp(cores / 4, 1, 8),
+                    Math.clamp(cores / 8, 1, 3),
+                    Math.clamp(cores / 4, 1, 6),
+                    Math.clamp(cores / 4, 2, 4));
+        }
+
+        private Threads overriddenBy(Section in) {
+            return new Threads(
+                    in.integer("clients", 1, MAX, clients),
+                    in.integer("proposals", 1, MAX, proposals),
+                    in.integer("requests", 1, MAX, requests),
+                    in.integer("readers", 1, MAX, readers));
+        }
+    }
+
+    /** @throws ConfigException if this file, or one that it names, is missing or wrong */
+    public static NodeConfig read(Path file) {
+        return JsonFile.read(file, "node configuration", NodeConfig::parse);
+    }
+
+    private static NodeConfig parse(Section in) {
+        Roster roster = RosterFile.read(in.path("roster"));
+        var seat = new Seat(roster, in.integer("group", 0, roster.groups().size() - 1, 0), in.member("member", roster));
+        NodeEntry listed = seat.group().node(seat.member());
+        PrivateKeys keys = KeyFile.read(in.path("keys"));
+        if (!keys.publicKeys().equals(listed.keys())) {
+            throw in.wrong(
+                    "keys",
+                    "names a key file that is not the one the roster lists for " + roster.memberName(seat.member())
+                            + " in group " + seat.groupId() + ". Check \"member\", \"group\" and \"roster\"");
+        }
+        Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
+        return new NodeConfig(
+                seat,
+                keys,
+                in.path("data"),
+                in.has("peerListen") ? in.address("peerListen") : listed.peerAddress(),
+                in.has("clientListen") ? in.address("clientListen") : listed.clientAddress(),
+                in.integer("maxClients", 1, 1_000_000, 50_000),
+                in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
+                in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
+    }
+
+    private static Tuning parseTuning(Section in) {
+        Tuning usual = Tuning.DEFAULT;
+        var tuning = new Tuning(
+                duration(in, "paceMicros", usual.paceMicros()),
+                duration(in, "heartbeatMicros", usual.heartbeatMicros()),
+                duration(in, "silenceMicros", usual.silenceMicros()),
+                duration(in, "minPatienceMicros", usual.minPatienceMicros()),
+                duration(in, "probationMicros", usual.probationMicros()),
+                duration(in, "clockToleranceMillis", usual.clockToleranceMillis()));
+        if (tuning.silenceMicros() < 2 * tuning.heartbeatMicros()) {
+            throw in.wrong("silenceMicros", "must be at least two heartbeats, or healthy peers will be taken for dead");
+        }
+        return tuning;
+    }
+
+    private static long duration(Section in, String name, long usual) {
+        return in.has(name) ? in.integer(name, 1, Integer.MAX_VALUE) : usual;
+    }
+}

@@ -1,0 +1,94 @@
+package org.tallystick.node.local;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.ClientProfile;
+import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.RosterFile;
+
+/**
+ * The files that {@link Founding} makes. Paths within it are relative, so it can be moved or copied. Thread-safe.
+ *
+ * <pre>
+ * roster.json   client.profile   MEMBER/{node.json, node.key, authority.key, node.log, data/}
+ * </pre>
+ */
+public final class ExchangeFolder {
+    private static final String ROSTER = "roster.json";
+
+    private final Path path;
+    private final Roster roster;
+    private final Map<Integer, SigningKey> authorities = new ConcurrentHashMap<>();
+
+    ExchangeFolder(Path path, Roster roster) {
+        this.path = path.toAbsolutePath().normalize();
+        this.roster = roster;
+    }
+
+    public static boolean exists(Path path) {
+        return Files.exists(path.resolve(ROSTER));
+    }
+
+    public static ExchangeFolder open(Path path) {
+        return new ExchangeFolder(path, RosterFile.read(path.resolve(ROSTER)));
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    public int size() {
+        return roster.members().size();
+    }
+
+    public Path rosterFile() {
+        return path.resolve(ROSTER);
+    }
+
+    /** The profile of an app of member 0. */
+    public Path profileFile() {
+        return path.resolve("client.profile");
+    }
+
+    public Path memberFolder(int member) {
+        return path.resolve(roster.memberName(member));
+    }
+
+    public Path configFile(int member) {
+        return memberFolder(member).resolve("node.json");
+    }
+
+    public Path keyFile(int member) {
+        return memberFolder(member).resolve("node.key");
+    }
+
+    public Path authorityFile(int member) {
+        return memberFolder(member).resolve("authority.key");
+    }
+
+    public Path dataFolder(int member) {
+        return memberFolder(member).resolve("data");
+    }
+
+    /** All that the node's processes have printed. */
+    public Path logFile(int member) {
+        return memberFolder(member).resolve("node.log");
+    }
+
+    public SigningKey authority(int member) {
+        return authorities.computeIfAbsent(member, _ -> KeyFile.readAuthority(authorityFile(member)));
+    }
+
+    /** A new app of this member, with fresh keys and its home there. It writes nothing. */
+    public ClientProfile issue(int member, String appName) {
+        return ClientProfile.issue(roster, member, authority(member), appName);
+    }
+}

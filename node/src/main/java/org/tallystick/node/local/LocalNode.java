@@ -1,0 +1,150 @@
+package org.tallystick.node.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One member's node on this machine, through all its restarts. Thread-safe. */
+public final class LocalNode {
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+    private static final int LOG_TAIL_LINES = 15;
+
+    private final ExchangeFolder folder;
+    private final int member;
+    private final List<String> unexpectedExits = new ArrayList<>();
+    private Launch launch;
+    private @Nullable TiedProcess running;
+
+    LocalNode(ExchangeFolder folder, int member, Launch launch) {
+        this.folder = folder;
+        this.member = member;
+        this.launch = launch;
+    }
+
+    public String name() {
+        return folder.roster().memberName(member);
+    }
+
+    /** Starts it as it was last started. Returns without waiting for it to be ready. */
+    public synchronized void start() {
+        start(launch);
+    }
+
+    public synchronized void start(Launch how) {
+        if (isRunning()) {
+            throw new IllegalStateException("The node of " + name() + " is already running.");
+        }
+        launch = how;
+        try {
+            // A killed process leaves its unpacked native libraries behind.
+            Path temporary = folder.memberFolder(member).resolve("tmp");
+            deleteTree(temporary);
+            Files.createDirectories(temporary);
+            running = TiedProcess.start(
+                    how.command(folder.configFile(member), temporary, folder.size()), folder.logFile(member));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start the node of " + name(), e);
+        }
+    }
+
+    /** SIGTERM, and waits. Returns the exit code, or nothing if it was not running. */
+    public synchronized OptionalInt stop() {
+        TiedProcess stopping = release();
+        if (stopping == null) {
+            return OptionalInt.empty();
+        }
+        stopping.askToStop();
+        return OptionalInt.of(stopping.awaitExit(STOP_PATIENCE));
+    }
+
+    /** kill -9, and waits. */
+    public synchronized void kill() {
+        TiedProcess dying = release();
+        if (dying != null) {
+            dying.kill();
+        }
+    }
+
+    /** Kills it and deletes its data. Its keys and configuration stay. */
+    public synchronized void wipe() {
+        kill();
+        try {
+            deleteTree(folder.dataFolder(member));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot delete the data of " + name(), e);
+        }
+    }
+
+    /** Freezes it with its connections open. */
+    public synchronized void pause() {
+        if (running != null) {
+            running.pause();
+        }
+    }
+
+    public synchronized void resume() {
+        if (running != null) {
+            running.resume();
+        }
+    }
+
+    /** True also while it is paused. */
+    public synchronized boolean isRunning() {
+        if (running != null && !running.process().isAlive()) {
+            unexpectedExits.add("The node of " + name() + " ended with code "
+                    + running.process().exitValue() + ". The end of " + folder.logFile(member) + ":\n" + logTail());
+            running = null;
+        }
+        return running != null;
+    }
+
+    public synchronized Optional<Process> process() {
+        return isRunning() ? Optional.ofNullable(running).map(TiedProcess::process) : Optional.empty();
+    }
+
+    /** Describes each time that it ended without being stopped or killed from here. */
+    public synchronized List<String> unexpectedExits() {
+        isRunning();
+        return List.copyOf(unexpectedExits);
+    }
+
+    /** All that its processes have printed. */
+    public String log() {
+        try {
+            return new String(Files.readAllBytes(folder.logFile(member)), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return "(no log: " + e + ")";
+        }
+    }
+
+    private String logTail() {
+        List<String> lines = log().lines().toList();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+    }
+
+    private @Nullable TiedProcess release() {
+        TiedProcess released = isRunning() ? running : null;
+        running = null;
+        return released;
+    }
+
+    private static void deleteTree(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}
