@@ -14,7 +14,7 @@ public interface Publisher {
     /**
      * Publishes an acknowledged message again, under its original sequence number.
      *
-     * @return false if the library has no room, or no way to do this
+     * @return false if the library has no room
      */
     boolean resend(int partition, long sequence, byte @Nullable [] key, byte[] value, Outcome outcome);
 
@@ -25,6 +25,12 @@ public interface Publisher {
          * @param chainHash the hash of the batch that holds it, if the target has such a thing
          */
         void acknowledged(long sequence, long offset, byte @Nullable [] chainHash);
+
+        /** Whether this message is in the sample whose receipts the checker verifies. */
+        boolean wantsReceipt();
+
+        /** The saved form of the receipt, if it is wanted and the target has one. */
+        void receipt(long offset, byte[] chainHash, byte[] saved);
 
         /** The library gave up on a message that it had accepted. */
         void failed(Throwable cause);

@@ -3,6 +3,7 @@ package org.tallystick.bench.broker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.tallystick.bench.workload.Workload;
 
 /** A kind of broker. */
@@ -26,6 +27,21 @@ public interface Target {
 
     /** Opens this process's factory of clients. */
     Clients openClients(Path folder, Clients.Options options) throws IOException;
+
+    /** Whether its publishers can send a message again under the old sequence number. If not, {@code resend} is ignored. */
+    default boolean canResend() {
+        return true;
+    }
+
+    /** How many open files one client may need, which decides how many fit into a process. */
+    default int filesPerClient() {
+        return 4;
+    }
+
+    /** The roster against which the checker verifies receipts, if the target gives any. */
+    default Optional<Path> rosterFile(Path folder) {
+        return Optional.empty();
+    }
 
     /** Jars that a process needs, besides the runner's own, before it may call {@link #openClients}. */
     default List<Path> clientClasspath(Path folder) throws IOException {

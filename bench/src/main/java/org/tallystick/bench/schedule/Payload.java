@@ -14,13 +14,14 @@ public record Payload(byte @Nullable [] key, byte[] value) {
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    public static Payload of(long seed, Message message) {
+    /** @param sequence how many messages its publisher has handed over for this partition before */
+    public static Payload of(long seed, Message message, int sequence) {
         long id = (long) message.publisher() << 32 | message.number();
         var value = new byte[message.sizeBytes()];
         fillWithNoise(value, Seeds.derive(seed, Seeds.Use.PAYLOAD, id));
         byte[] key = value.length < STAMP_BYTES ? new byte[STAMP_BYTES] : null;
         byte[] stamp = key == null ? value : key;
-        LONGS.set(stamp, 0, id);
+        LONGS.set(stamp, 0, (long) message.publisher() << 32 | sequence);
         LONGS.set(stamp, Long.BYTES, message.intendedMicros());
         return new Payload(key, value);
     }
@@ -47,5 +48,7 @@ public record Payload(byte @Nullable [] key, byte[] value) {
         return new Stamp((int) (id >>> 32), (int) id, (long) LONGS.get(stamp, Long.BYTES));
     }
 
-    public record Stamp(int publisher, int number, long intendedMicros) {}
+    public record Stamp(int publisher, int sequence, long intendedMicros) {
+        public static final Stamp NONE = new Stamp(-1, -1, -1);
+    }
 }

@@ -11,7 +11,11 @@ import org.tallystick.bench.broker.TopicSpec;
  */
 public record PublisherPlan(int index, StreamPlan stream, TopicSpec topic, int home, double share) {
     public Clients.Identity identity() {
-        return new Clients.Identity("publisher-" + index, home);
+        return new Clients.Identity(nameOf(index), home);
+    }
+
+    public static String nameOf(int index) {
+        return "publisher-" + index;
     }
 
     public double peakRate() {

@@ -1,6 +1,9 @@
 package org.tallystick.bench.workload;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +24,26 @@ public record Workload(
         List<StreamSpec> streams,
         List<FaultSpec> faults) {
     public static final int MEMBERS = 7;
+    public static final List<Integer> ALL_MEMBERS =
+            IntStream.range(0, MEMBERS).boxed().toList();
 
     public Workload withScales(double newScale, double newClientScale) {
         return new Workload(
                 seed, newScale, newClientScale, seconds, warmup, timeout, retention, rttMs, streams, faults);
+    }
+
+    public boolean hasLiars() {
+        return faults.stream().anyMatch(fault -> fault.action().isLie());
+    }
+
+    /** The members that never lie. If each has its turn at lying then all of them, as the lies end with the load. */
+    public List<Integer> honestMembers() {
+        List<Integer> honest = ALL_MEMBERS.stream()
+                .filter(member -> faults.stream()
+                        .noneMatch(fault ->
+                                fault.action().isLie() && fault.members().contains(member)))
+                .toList();
+        return honest.isEmpty() ? ALL_MEMBERS : honest;
     }
 
     /** When the run ends at the latest. */
@@ -35,9 +54,9 @@ public record Workload(
     /** Applies {@code client_scale} to a number of clients, rounding up. */
     public int scaledClients(int count) {
         // In decimal, because 100 * 0.07 is a little over 7 in binary and would round up to 8.
-        return java.math.BigDecimal.valueOf(clientScale)
-                .multiply(java.math.BigDecimal.valueOf(count))
-                .setScale(0, java.math.RoundingMode.CEILING)
+        return BigDecimal.valueOf(clientScale)
+                .multiply(BigDecimal.valueOf(count))
+                .setScale(0, RoundingMode.CEILING)
                 .intValueExact();
     }
 

@@ -1,0 +1,32 @@
+package org.tallystick.bench.folder;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was measured on one machine that runs nodes.
+ *
+ * @param machineBusy by second, the share of the whole machine's processors that was in use
+ * @param problem why the run cannot be trusted or ended early, if so
+ */
+public record HostResult(
+        int cores,
+        List<Double> machineBusy,
+        List<MemberSeries> members,
+        List<FaultRecord> faults,
+        @Nullable String problem) {
+
+    public record MemberSeries(int member, double peakRssMb, List<Second> seconds) {}
+
+    /** CPU time, bytes and leader changes are those of this second; memory and disk space are those at its end. */
+    public record Second(double cpuSeconds, double rssMb, double diskMb, long bytesSent, long leaderChanges) {}
+
+    /**
+     * A fault that was applied.
+     *
+     * @param fromEpochMs when it had taken hold
+     * @param toEpochMs when it was about to be lifted
+     * @param leaders by partition, who led it just before; -1 where unknown
+     */
+    public record FaultRecord(int index, long fired, long fromEpochMs, long toEpochMs, int[] leaders) {}
+}

@@ -1,0 +1,41 @@
+package org.tallystick.bench.folder;
+
+import java.util.List;
+
+/**
+ * What one load process reports, besides its timings and its history.
+ *
+ * @param cutMicros messages intended from this time on were not part of the run
+ * @param lateness by second of intended time: how late messages were first offered, where the library was not to blame
+ * @param ends by partition, the offset after the highest that this process saw
+ * @param errors the first few that the client library reported
+ */
+public record LoadResult(
+        long cutMicros,
+        long endMicros,
+        Counts counts,
+        List<String> lateness,
+        List<Second> seconds,
+        long[] ends,
+        List<Gap> gaps,
+        List<String> errors) {
+
+    /**
+     * @param dropped not accepted by the library within the timeout
+     * @param droppedUnoffered of those, the ones that the generator did not even offer in time
+     * @param heldForMemory how often the generator held a message back to stay within its own memory
+     */
+    public record Counts(
+            long dropped,
+            long droppedUnoffered,
+            long heldForMemory,
+            long errors,
+            long resent,
+            long resendsAcknowledged) {}
+
+    /** @param busiestThread the share of the second for which the busiest thread ran */
+    public record Second(double cpuSeconds, double busiestThread, double rssMb) {}
+
+    /** A subscriber was told that some messages were deleted. */
+    public record Gap(int subscriber, int partition, long messages, long atMicros) {}
+}

@@ -1,0 +1,26 @@
+package org.tallystick.bench.folder;
+
+import java.util.List;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.bench.workload.WorkloadParser;
+
+/**
+ * All that was asked of a run.
+ *
+ * @param yaml the text of the workload file
+ * @param hosts where each member runs, or empty if everything runs on one machine
+ */
+public record Plan(
+        String name,
+        String yaml,
+        double scale,
+        double clientScale,
+        String target,
+        boolean shareVerification,
+        int loadProcesses,
+        List<String> hosts) {
+
+    public Workload workload() {
+        return WorkloadParser.parse(yaml).withScales(scale, clientScale);
+    }
+}

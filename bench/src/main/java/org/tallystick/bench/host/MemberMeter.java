@@ -1,0 +1,68 @@
+package org.tallystick.bench.host;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.ProcessUsage;
+
+/** One member's use of the machine, second by second and across restarts. */
+final class MemberMeter {
+    private final Nodes nodes;
+    private final int member;
+    private final List<HostResult.Second> seconds = new ArrayList<>();
+    private volatile double diskMb;
+    private long pid = -1;
+    private double cpuSeconds;
+    private double peakRssMb;
+    private Nodes.Counters counters = new Nodes.Counters(0, 0);
+
+    MemberMeter(Nodes nodes, int member) {
+        this.nodes = nodes;
+        this.member = member;
+    }
+
+    /** May run on another thread than the rest. */
+    void measureDisk() throws IOException, InterruptedException {
+        diskMb = Machine.diskUsageMb(nodes.dataFolder(member));
+    }
+
+    /** Leaves out what was used before the run. */
+    void begin() {
+        sample();
+    }
+
+    void endSecond() {
+        seconds.add(sample());
+    }
+
+    private HostResult.Second sample() {
+        double cpu = 0;
+        double rss = 0;
+        OptionalLong running = nodes.pid(member);
+        Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
+        if (usage.isPresent()) {
+            cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
+            rss = usage.get().rssMb();
+            pid = running.getAsLong();
+            cpuSeconds = usage.get().cpuSeconds();
+            peakRssMb = Math.max(peakRssMb, usage.get().peakRssMb());
+        }
+        Nodes.Counters before = counters;
+        counters = nodes.counters(member);
+        return new HostResult.Second(
+                cpu,
+                rss,
+                diskMb,
+                counters.bytesSent() - before.bytesSent(),
+                counters.leaderChanges() - before.leaderChanges());
+    }
+
+    HostResult.MemberSeries series() {
+        return new HostResult.MemberSeries(member, peakRssMb, List.copyOf(seconds));
+    }
+}

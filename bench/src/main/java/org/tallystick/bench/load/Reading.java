@@ -1,0 +1,88 @@
+package org.tallystick.bench.load;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.folder.LoadResult;
+import org.tallystick.bench.folder.RunClock;
+import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.Payload;
+import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.SubscriberPlan;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.checker.history.Fingerprint;
+import org.tallystick.checker.history.Message;
+
+/** Writes down what one subscriber is given. */
+final class Reading implements Subscriber.Listener {
+    private final Layout layout;
+    private final SubscriberPlan plan;
+    private final Observations seen;
+    private final CompletableFuture<RunClock> clock;
+
+    /** @param clock known before the first message is published */
+    Reading(Layout layout, SubscriberPlan plan, Observations seen, CompletableFuture<RunClock> clock) {
+        this.layout = layout;
+        this.plan = plan;
+        this.seen = seen;
+        this.clock = clock;
+        for (int partition = plan.from(); partition < plan.to(); partition++) {
+            seen.history.subscribed(plan.index(), partition, 0);
+        }
+    }
+
+    static long publisherFingerprint(String name) {
+        return Fingerprint.of(name);
+    }
+
+    /** The message as the checker knows it. The stamp stands in only for what the library does not tell. */
+    static Message recorded(Subscriber.Delivery delivery) {
+        var payload = new Payload(delivery.key(), delivery.value());
+        Payload.Stamp stamp = Objects.requireNonNullElse(payload.stamp(), Payload.Stamp.NONE);
+        String publisher = delivery.publisher();
+        return new Message(
+                delivery.partition(),
+                publisherFingerprint(publisher != null ? publisher : PublisherPlan.nameOf(stamp.publisher())),
+                delivery.sequence() >= 0 ? delivery.sequence() : Integer.toUnsignedLong(stamp.sequence()),
+                Observations.fingerprint(payload));
+    }
+
+    @Override
+    public void delivered(Subscriber.Delivery delivery) {
+        long now = clock.join().micros();
+        seen.history.accepted(
+                plan.index(), recorded(delivery), delivery.offset(), Observations.fingerprint(delivery.chainHash()));
+        seen.sawOffset(delivery.partition(), delivery.offset());
+        seen.received.increment();
+        // Bytes that nobody published have no latency. The checker will find them in the history.
+        Payload.Stamp stamp = new Payload(delivery.key(), delivery.value()).stamp();
+        if (stamp != null && isPlausible(stamp)) {
+            seen.deliveries.append(
+                    plan.index(),
+                    delivery.partition(),
+                    layout.publishers().get(stamp.publisher()).home(),
+                    stamp.intendedMicros(),
+                    Math.max(0, now - stamp.intendedMicros()));
+        }
+    }
+
+    private boolean isPlausible(Payload.Stamp stamp) {
+        return stamp.publisher() >= 0
+                && stamp.publisher() < layout.publishers().size()
+                && stamp.intendedMicros() >= 0
+                && stamp.intendedMicros() <= Workload.micros(layout.workload().seconds());
+    }
+
+    @Override
+    public void gap(int partition, long from, long to) {
+        seen.history.gapReported(plan.index(), partition, to);
+        seen.received.add(to - from);
+        seen.gap(new LoadResult.Gap(
+                plan.index(), partition, to - from, clock.join().micros()));
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        seen.error(plan.identity().name(), cause);
+    }
+}
