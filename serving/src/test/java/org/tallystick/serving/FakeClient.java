@@ -1,0 +1,106 @@
+package org.tallystick.serving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** The far end of a connection. It decodes the bytes that it is sent, and sees them only after a flush. */
+final class FakeClient implements ClientLink {
+    final List<Reply> replies = new ArrayList<>();
+    private final List<ToClient> inbox = new ArrayList<>();
+    private final List<Reply> unflushed = new ArrayList<>();
+    private @Nullable Session session;
+    private boolean isReading = true;
+
+    @Nullable
+    String closedBecause;
+
+    void attach(Session opened) {
+        session = opened;
+    }
+
+    void ask(ToNode request) {
+        Objects.requireNonNull(session).onRequest(ByteReader.decode(request.encode(), ToNode::read));
+    }
+
+    void subscribe(int partition, long afterHeight) {
+        ask(new ToNode.Subscribe(afterHeight, List.of(new PartitionHeight(partition, afterHeight))));
+    }
+
+    FakeClient withCredit() {
+        ask(new ToNode.Credit(Integer.MAX_VALUE));
+        return this;
+    }
+
+    void publish(Submission... submissions) {
+        ask(new ToNode.Publish(List.of(submissions)));
+    }
+
+    void setReading(boolean reading) {
+        isReading = reading;
+        Objects.requireNonNull(session).onWritable();
+    }
+
+    void hangUp() {
+        Objects.requireNonNull(session).onClosed();
+    }
+
+    List<ToClient> received() {
+        return inbox;
+    }
+
+    <T extends ToClient> List<T> received(Class<T> kind) {
+        return inbox.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    List<Long> heightsDelivered(int partition) {
+        return received(ToClient.Deliver.class).stream()
+                .filter(deliver -> deliver.range().partition() == partition)
+                .flatMap(deliver -> deliver.range().batches().stream())
+                .map(Batch::height)
+                .toList();
+    }
+
+    List<Long> offsetsLogged() {
+        return received(ToClient.Logged.class).stream()
+                .map(logged -> logged.proof().firstOffset())
+                .toList();
+    }
+
+    List<Refusal> refusals() {
+        return received(ToClient.Refused.class).stream()
+                .map(ToClient.Refused::reason)
+                .toList();
+    }
+
+    @Override
+    public void send(Reply reply) {
+        unflushed.add(reply);
+    }
+
+    @Override
+    public void flush() {
+        unflushed.forEach(reply -> inbox.add(ByteReader.decode(reply.bytes(), ToClient::read)));
+        replies.addAll(unflushed);
+        unflushed.clear();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return isReading;
+    }
+
+    @Override
+    public void close(String reason) {
+        closedBecause = reason;
+        hangUp();
+    }
+}

@@ -1,0 +1,246 @@
+package org.tallystick.serving;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.crypto.AgreementSecret;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Serving with one shard, in a node whose replica, disk and threads are all stepped by the test. It hosts partitions 1
+ * to 8. Its certificates carry no votes, because serving only passes them on.
+ */
+final class FakeNode implements ServingHost, ShardThread {
+    record App(PrivateKeys keys, Credential credential) {
+        PublisherId publisher() {
+            return new PublisherId(credential.app(), 0);
+        }
+    }
+
+    final FakeHistory history = new FakeHistory();
+    final ArrayDeque<Runnable> shardTasks = new ArrayDeque<>();
+    final ArrayDeque<Runnable> reads = new ArrayDeque<>();
+    final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+    final List<Authentic> submitted = new ArrayList<>();
+    final List<Integer> damageReports = new ArrayList<>();
+    final App customs;
+    final App bank;
+    Serving serving;
+    boolean isReplicaFull;
+
+    private final Random random = new Random(1);
+    private final Seat seat;
+    private final Inspector inspector;
+    private final Map<Integer, ChainHead> heads = new TreeMap<>();
+    private final List<Batch> governance = new ArrayList<>();
+    private final List<CertifiedRange> unsynced = new ArrayList<>();
+
+    FakeNode() {
+        var authorities = new ArrayList<SigningKey>();
+        var members = new ArrayList<Member>();
+        var nodes = new ArrayList<NodeEntry>();
+        for (int i = 0; i < 4; i++) {
+            authorities.add(SigningKey.generate(random));
+            members.add(new Member("member-" + i, authorities.getLast().verifyingKey()));
+            var address = new Address("localhost", 1);
+            nodes.add(new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address));
+        }
+        seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
+        inspector = new Inspector(seat, AgreementSecret.generate(random), new SignatureCache(16));
+        customs = issue(seat.roster(), authorities.getFirst(), "customs", random);
+        bank = issue(seat.roster(), authorities.getFirst(), "bank", random);
+        serving = new Serving(seat, RecoveredState.EMPTY, inspector, history, this, List.of(this));
+        serving.standingChanged(Standing.CURRENT);
+        createTopic("cargo", 8);
+        syncAndRun();
+    }
+
+    private static App issue(Roster roster, SigningKey authority, String name, Random random) {
+        var keys = PrivateKeys.generate(random);
+        return new App(keys, Credential.issue(roster.exchange(), authority, new AppId(0, name, keys.publicKeys())));
+    }
+
+    /** Starts again from what is synced, which must be everything. */
+    void restart() {
+        List<RecoveredPartition> partitions = heads.values().stream()
+                .map(head ->
+                        new RecoveredPartition(head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null))
+                .toList();
+        var recovered = new RecoveredState(0, false, List.of(), governance, partitions);
+        serving = new Serving(seat, recovered, inspector, history, this, List.of(this));
+    }
+
+    FakeClient connect(App app) {
+        var client = new FakeClient();
+        client.attach(serving.shard(0).open(app.credential().app(), client));
+        return client;
+    }
+
+    Submission slice(App app, int partition, long firstSequence, String... texts) {
+        List<byte[]> records = Arrays.stream(texts)
+                .map(t -> t.getBytes(StandardCharsets.UTF_8))
+                .toList();
+        return slice(app, app.keys().signing(), partition, firstSequence, records);
+    }
+
+    Submission slice(App app, SigningKey signer, int partition, long firstSequence, List<byte[]> bodies) {
+        var records = Records.of(bodies);
+        var header = new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root());
+        Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
+                .getFirst();
+        var slice = new Slice(header, authorship, records);
+        return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+    }
+
+    void createTopic(String name, int partitions) {
+        byte[] command = new CreateTopic(name, partitions).encode();
+        certify(slice(bank, bank.keys().signing(), 0, governance.size(), List.of(command)));
+    }
+
+    /** Announces one batch of these slices. */
+    void certify(Submission... slices) {
+        announce(List.of(nextBatch(slices)));
+    }
+
+    /** Announces this many batches under one certificate. */
+    void certifyRange(int partition, int batchCount, int recordBytes) {
+        Submission filler = slice(bank, bank.keys().signing(), partition, 0, List.of(new byte[recordBytes]));
+        announce(IntStream.range(0, batchCount).mapToObj(_ -> nextBatch(filler)).toList());
+    }
+
+    void certifyEach(int partition, int batchCount) {
+        for (int i = 0; i < batchCount; i++) {
+            certifyRange(partition, 1, 100);
+        }
+    }
+
+    long height(int partition) {
+        return head(partition).height();
+    }
+
+    private ChainHead head(int partition) {
+        return heads.getOrDefault(partition, ChainHead.genesis(seat.roster().exchange(), partition));
+    }
+
+    private Batch nextBatch(Submission... submissions) {
+        List<Slice> slices = Arrays.stream(submissions).map(Submission::slice).toList();
+        Batch batch = Batch.after(head(slices.getFirst().header().partition()), 0, 0, 0, 0, slices);
+        heads.put(batch.partition(), batch.head());
+        if (batch.partition() == Catalog.GOVERNANCE_PARTITION) {
+            governance.add(batch);
+        }
+        return batch;
+    }
+
+    private void announce(List<Batch> batches) {
+        var path = new MerklePath(0, 1, List.of());
+        var range = new CertifiedRange(
+                batches, new QuorumProof(Phase.ATTEST, Leaf.of(0, batches.getLast()), path, List.of()));
+        unsynced.add(range);
+        serving.certified(batches, () -> range);
+    }
+
+    void sync() {
+        unsynced.forEach(history::add);
+        unsynced.clear();
+    }
+
+    /** Ends the replica's turn and runs the shard, but leaves the disk alone. */
+    void runShard() {
+        serving.finishTurn();
+        while (!shardTasks.isEmpty()) {
+            shardTasks.remove().run();
+        }
+    }
+
+    /** Runs the timers that are set, then everything until only new timers are left. */
+    void run() {
+        shardTasks.addAll(timers);
+        timers.clear();
+        runShard();
+        while (!reads.isEmpty()) {
+            reads.remove().run();
+            runShard();
+        }
+    }
+
+    void syncAndRun() {
+        sync();
+        run();
+    }
+
+    @Override
+    public boolean submit(Authentic slice) {
+        return !isReplicaFull && submitted.add(slice);
+    }
+
+    @Override
+    public void read(Runnable task) {
+        reads.add(task);
+    }
+
+    @Override
+    public void withReplica(Consumer<Replica> task) {
+        // This node's replica never gets round to it.
+    }
+
+    @Override
+    public Map<String, Long> counters() {
+        return Map.of();
+    }
+
+    @Override
+    public void onDamage(int partition, DamagedHistoryException damage) {
+        damageReports.add(partition);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        shardTasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayMicros, Runnable task) {
+        timers.add(task);
+    }
+}
