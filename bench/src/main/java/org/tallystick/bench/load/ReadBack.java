@@ -37,7 +37,7 @@ public final class ReadBack {
 
                 @Override
                 public void gap(int partition, long from, long to) {
-                    history.readBackGap(member, partition, to);
+                    history.readBackGap(member, partition, to, System.currentTimeMillis());
                 }
 
                 @Override

@@ -75,7 +75,7 @@ final class Reading implements Subscriber.Listener {
 
     @Override
     public void gap(int partition, long from, long to) {
-        seen.history.gapReported(plan.index(), partition, to);
+        seen.history.gapReported(plan.index(), partition, to, System.currentTimeMillis());
         seen.received.add(to - from);
         seen.gap(new LoadResult.Gap(
                 plan.index(), partition, to - from, clock.join().micros()));
