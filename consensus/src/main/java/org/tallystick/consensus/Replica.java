@@ -1,42 +1,256 @@
 package org.tallystick.consensus;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
 
 /**
  * One node's part in the protocol, for all its partitions. It has no I/O, clock or thread: the same inputs give the same
  * effects. One thread drives it: {@link #setTime}, any number of inputs, {@link #finishTurn}, and again.
+ *
+ * <p>A slice passes through {@link Requests}, {@link Proposer}, {@link Ordering} and {@link Settlement}. When it does
+ * not, {@link Deadlines} notices, {@link ViewChanges} leaves the view and {@link ViewStarts} begins the next.
  */
 public final class Replica {
+    private static final long TICK_MICROS = 20_000;
+
+    private final Context context;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final Heartbeats heartbeats;
+    private final Relays relays;
+    private final Requests requests;
+    private final Settlement settlement;
+    private final Rounds rounds;
+    private final Ordering ordering;
+    private final Proposer proposer;
+    private final CatchUp catchUp;
+    private final ViewChanges viewChanges;
+    private final ViewStarts viewStarts;
+    private final Deadlines deadlines;
+    private final HandBack handBack;
+    private final Amnesia amnesia;
+    private final Rejoins rejoins;
+    private long nextTickAt = Context.NEVER;
+    private long nextHeartbeatAt = Context.NEVER;
+    private long governanceFollowedUp;
+
     /** @param boot a random number, new at each start */
-    public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {}
+    public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {
+        context = new Context(seat, tuning, boot, recovered.counter(), effects);
+        partitions = new Partitions(context, recovered);
+        peers = new Peers(context);
+        recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
+        heartbeats = new Heartbeats(context, partitions, peers);
+        var patience = new Patience(context);
+        relays = new Relays(context);
+        requests = new Requests(context, partitions, patience, relays);
+        settlement = new Settlement(context, partitions, requests, heartbeats);
+        rounds = new Rounds(seat.size());
+        ordering = new Ordering(context, partitions, rounds, settlement);
+        proposer = new Proposer(context, partitions, rounds, ordering);
+        catchUp = new CatchUp(context, partitions, peers, settlement);
+        viewChanges = new ViewChanges(context, peers);
+        viewStarts = new ViewStarts(context, settlement);
+        deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
+        handBack = new HandBack(context, partitions, peers, viewChanges);
+        amnesia = new Amnesia(context, partitions, peers, recovered);
+        rejoins = new Rejoins(seat, partitions, peers, viewChanges);
+        partitions.all().forEach(Partition::markChanged);
+    }
 
     /** The monotonic time drives timers. The wall clock only dates batches. */
-    public void setTime(long monotonicMicros, long wallMillis) {}
-
-    public void onPeerMessage(Inspected message) {}
+    public void setTime(long monotonicMicros, long wallMillis) {
+        context.now = monotonicMicros;
+        context.wallMillis = wallMillis;
+    }
 
     /** A slice from a client of this node. */
-    public void onSubmission(Authentic slice) {}
+    public void onSubmission(Authentic slice) {
+        if (peers.standing() == Standing.CURRENT) {
+            requests.add(slice.submission(), context.self());
+        } else {
+            context.effects.refused(slice.submission().header(), Refusal.UNAVAILABLE);
+        }
+    }
 
-    /** The flush last asked for is on the disk, and these came of it. */
-    public void onFlushed(List<Envelope> envelopes) {}
+    public void onPeerMessage(Inspected inspected) {
+        int sender = inspected.sender();
+        Peer peer = peers.get(sender);
+        peers.onHeard(peer);
+        switch (inspected.message()) {
+            case Relay relay -> relay.submissions().forEach(submission -> requests.add(submission, sender));
+            case Proposal proposal -> {
+                if (!context.outbox.isBacklogged()) {
+                    ordering.onProposal(sender, proposal, inspected.admitted());
+                }
+            }
+            case Envelope envelope -> onEnvelope(envelope);
+            case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
+            case NewViews starts ->
+                starts.views()
+                        .forEach(start -> in(start.partition(), partition -> viewStarts.onNewView(partition, start)));
+            case ViewQuery query -> in(query.partition(), partition -> viewStarts.onViewQuery(sender, partition));
+            case LockQuery(Height certified) ->
+                in(certified.partition(), partition -> viewStarts.onLockQuery(sender, partition, certified.height()));
+            case LockChain chain ->
+                in(chain.proof().leaf().partition(), partition -> viewStarts.onLockChain(partition, chain));
+            case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
+            case HistoryQuery query -> context.effects.serveHistory(sender, query);
+            case HistoryReply reply -> catchUp.onReply(peer, reply);
+        }
+    }
+
+    /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
+    public void onFlushed(List<Envelope> envelopes) {
+        context.outbox.onFlushed();
+        envelopes.forEach(this::onEnvelope);
+    }
+
+    private void onEnvelope(Envelope envelope) {
+        int signer = envelope.signer();
+        for (int i = 0; i < envelope.statements().size(); i++) {
+            int index = i;
+            switch (envelope.statements().get(i)) {
+                case Statement.Vote vote -> ordering.onVote(vote, envelope.endorsementOf(i));
+                case Statement.AskView ask ->
+                    in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
+                case Statement.Report report ->
+                    in(report.partition(), partition -> {
+                        viewChanges.onAsk(signer, partition, report.view(), true);
+                        if (viewStarts.wantsReport(partition, report)) {
+                            viewStarts.onReport(partition, new Signed<>(report, envelope.endorsementOf(index)));
+                        }
+                    });
+                case Statement.Progress progress -> {
+                    var signed = new Signed<>(progress, envelope.endorsementOf(i));
+                    if (signer != context.self() && peers.get(signer).witness(signed)) {
+                        context.outbox.witness(signed);
+                    }
+                }
+            }
+        }
+    }
+
+    private void onHeartbeat(Peer peer, Heartbeat heartbeat) {
+        Heartbeat.Survey survey = heartbeats.receive(peer, heartbeat);
+        if (survey != null) {
+            amnesia.onSurvey(peer.member, survey);
+        }
+        catchUp.onHeights(peer, heartbeat.heights());
+    }
+
+    /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
+    private void in(int id, Consumer<Partition> action) {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+            action.accept(partition);
+        }
+    }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
-        throw new UnsupportedOperationException();
+        followUpChanges();
+        if (context.now >= nextTickAt) {
+            tick();
+            followUpChanges();
+        }
+        viewStarts.broadcastStarts();
+        proposer.proposeIfDue();
+        followUpChanges();
+        long next = Math.min(nextTickAt, proposer.nextProposalAt());
+        next = Math.min(next, relays.sendIfDue());
+        return Math.min(next, context.outbox.flushIfDue(context.now, context.wallMillis));
+    }
+
+    private void tick() {
+        nextTickAt = context.now + TICK_MICROS;
+        boolean isHeartbeatDue = context.now >= nextHeartbeatAt;
+        if (isHeartbeatDue) {
+            catchUp.step();
+        }
+        peers.updateStanding(amnesia.remembersItsVotes());
+        deadlines.tick();
+        viewStarts.tick();
+        if (isHeartbeatDue) {
+            nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();
+            heartbeats.send();
+            rounds.expire(context.now);
+            rounds.forEach(viewStarts::askForMissedStarts);
+            amnesia.step();
+            rejoins.step();
+            handBack.step();
+        }
+    }
+
+    private void followUpChanges() {
+        while (!context.changed.isEmpty()) {
+            Partition partition = context.changed.removeFirst();
+            partition.isChanged = false;
+            amnesia.rejoinIfSafe(partition);
+            viewStarts.advance(partition);
+            ordering.retry(partition);
+            if (partition.hasNewLeader) {
+                partition.hasNewLeader = false;
+                requests.sendToNewLeader(partition);
+            }
+            proposer.consider(partition);
+            deadlines.watch(partition);
+            if (governanceFollowedUp != partitions.governanceHeight()) {
+                governanceFollowedUp = partitions.governanceHeight();
+                ordering.retryAll();
+                requests.retryEarly();
+            }
+        }
     }
 
     public ReplicaStatus status() {
-        throw new UnsupportedOperationException();
+        int abstaining = 0;
+        int changingView = 0;
+        int[] led = new int[context.seat.size()];
+        for (Partition partition : partitions.all()) {
+            abstaining += partition.maySpeak() ? 0 : 1;
+            changingView += !partition.isStarted() && partition.isWatched ? 1 : 0;
+            led[partition.leader()]++;
+        }
+        return new ReplicaStatus(
+                peers.standing(),
+                partitions.all().size(),
+                abstaining,
+                changingView,
+                context.leaderChanges,
+                settlement.certifiedBatches(),
+                partitions.governanceHeight(),
+                IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
+                Arrays.stream(led).boxed().toList());
     }
 
     /** The view of each partition, by partition ID. {@link Succession} gives its leader. */
     public Map<Integer, Long> views() {
-        throw new UnsupportedOperationException();
+        var views = new TreeMap<Integer, Long>();
+        partitions.all().forEach(partition -> views.put(partition.id, partition.view()));
+        return views;
     }
 }

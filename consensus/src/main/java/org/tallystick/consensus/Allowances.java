@@ -1,0 +1,52 @@
+package org.tallystick.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+
+/** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer. */
+final class Allowances {
+    private static final long LOCAL_BYTES = 32L * Limits.MIB;
+    private static final long PUBLISHER_BYTES = 6L * Limits.MIB;
+    /** More than a peer lets its own clients queue, so that overload is refused at the door and not blamed on a leader. */
+    private static final long PEER_BYTES = 40L * Limits.MIB;
+    /** Kept for slices that can be logged at once, so that ones that cannot do not crowd them out. */
+    private static final long RESERVE_BYTES = 8L * Limits.MIB;
+
+    private static final int OVERHEAD_BYTES = 512;
+
+    private final int self;
+    private final long[] byOrigin;
+    private final Map<PublisherId, Long> byLocalPublisher = new HashMap<>();
+
+    Allowances(Seat seat) {
+        self = seat.member();
+        byOrigin = new long[seat.size()];
+    }
+
+    boolean hasRoom(Backlog.Request request, boolean isNext) {
+        long reserve = isNext ? RESERVE_BYTES : 0;
+        if (request.origin() != self) {
+            return byOrigin[request.origin()] < PEER_BYTES + reserve;
+        }
+        return byOrigin[self] < LOCAL_BYTES + reserve
+                && byLocalPublisher.getOrDefault(request.header().publisher(), 0L) < PUBLISHER_BYTES + reserve / 4;
+    }
+
+    void take(Backlog.Request request) {
+        add(request, 1);
+    }
+
+    void release(Backlog.Request request) {
+        add(request, -1);
+    }
+
+    private void add(Backlog.Request request, long sign) {
+        long bytes = sign * (request.submission().sizeBytes() + OVERHEAD_BYTES);
+        byOrigin[request.origin()] += bytes;
+        if (request.origin() == self) {
+            byLocalPublisher.merge(request.header().publisher(), bytes, (a, b) -> a + b == 0 ? null : a + b);
+        }
+    }
+}

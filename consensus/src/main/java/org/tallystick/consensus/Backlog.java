@@ -1,0 +1,32 @@
+package org.tallystick.consensus;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+
+/** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
+final class Backlog {
+    /** @param origin the member whose allowance it counts against: this one for a local client's */
+    record Request(Submission submission, int origin) {
+        SliceHeader header() {
+            return submission.header();
+        }
+    }
+
+    final NavigableMap<Long, Request> byFirstSequence = new TreeMap<>();
+
+    /** Since when the first has been first. */
+    long since;
+    /** When it was last sent out for being late. */
+    long pushedAt = Context.NEVER;
+
+    Request first() {
+        return byFirstSequence.firstEntry().getValue();
+    }
+
+    void restartTimer(long now) {
+        since = now;
+        pushedAt = Context.NEVER;
+    }
+}

@@ -1,0 +1,66 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+
+/** What members have said about changing one partition's view. It keeps one of each thing per member. */
+final class Ballots {
+    record Ask(long view, boolean blames, long at) {
+        boolean supports(long other) {
+            return blames ? view >= other : view == other;
+        }
+    }
+
+    /** A member's nonce, and the highest view that this replica had asked for on first hearing it. */
+    record Nonce(long boot, long floor) {}
+
+    final @Nullable Ask[] asks;
+    final Map<Integer, Signed<Statement.Report>> reports = new TreeMap<>();
+    final Map<Integer, Nonce> nonces = new TreeMap<>();
+
+    /** This replica's own latest ask for a later view. It enters {@link #asks} only once it is durable. */
+    @Nullable
+    Ask ownAsk;
+    /** The present view's start: kept by its leader for latecomers, and by a follower until it holds the base. */
+    @Nullable
+    NewView start;
+
+    long remindedAt = Context.NEVER;
+    long queriedAt = Context.NEVER;
+
+    Ballots(int members) {
+        asks = new Ask[members];
+    }
+
+    boolean wasPlanned(long view) {
+        return ownAsk != null && !ownAsk.blames() && ownAsk.view() == view;
+    }
+
+    void onEntering(long view) {
+        ownAsk = null;
+        start = null;
+        queriedAt = Context.NEVER;
+        reports.values().removeIf(report -> report.statement().view() < view);
+    }
+
+    /** Asks lapse, so that complaints about separate hiccups never add up. */
+    int count(long notBefore, Predicate<Ask> test) {
+        int count = 0;
+        for (Ask ask : asks) {
+            count += ask != null && ask.at() >= notBefore && test.test(ask) ? 1 : 0;
+        }
+        return count;
+    }
+
+    List<Signed<Statement.Report>> reportsFor(long view) {
+        return reports.values().stream()
+                .filter(report -> report.statement().view() == view)
+                .toList();
+    }
+}

@@ -1,0 +1,170 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
+final class CatchUp {
+    /** A peer is often a moment ahead, and the missing certificate is on its way. */
+    private static final long GRACE_MICROS = 100_000;
+    /** More so if the next batch is here already. */
+    private static final long GRACE_IN_ROUND_MICROS = 400_000;
+
+    private static final long RESERVATION_MICROS = 1_000_000;
+    private static final long REPLY_TIMEOUT_MICROS = 2_000_000;
+
+    /** The one query that may be open with a peer, and when the next may go. */
+    private static final class Source {
+        long queryId;
+        List<Partition> asked = List.of();
+        long busyUntil = Context.NEVER;
+    }
+
+    private final Context context;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final Settlement settlement;
+    private final List<Source> sources;
+    private long lastQueryId;
+    private int firstToAsk;
+
+    CatchUp(Context context, Partitions partitions, Peers peers, Settlement settlement) {
+        this.context = context;
+        this.partitions = partitions;
+        this.peers = peers;
+        this.settlement = settlement;
+        sources = IntStream.range(0, context.seat.size())
+                .mapToObj(_ -> new Source())
+                .toList();
+    }
+
+    void onHeights(Peer peer, List<Height> heights) {
+        for (Height height : heights) {
+            if (!has(height) && peer.claims.size() <= Catalog.MAX_PARTITIONS_PER_GROUP) {
+                Peer.Claim claim = peer.claims.computeIfAbsent(height.partition(), _ -> new Peer.Claim());
+                claim.latest = Math.max(claim.latest, height.height());
+                renew(claim, certifiedHeight(height.partition()));
+            }
+        }
+    }
+
+    void onReply(Peer peer, HistoryReply reply) {
+        boolean helped = false;
+        for (CertifiedRange range : reply.ranges()) {
+            Partition partition = partitions.get(range.partition());
+            if (partition != null
+                    && range.last().height() > partition.certifiedHeight()
+                    && !context.outbox.isBacklogged()) {
+                helped |= settlement.adopt(partition, range.certificate(), range.batches());
+                // To the back of the line, so that a long partition does not starve the others.
+                Peer.Claim claim = peer.claims.get(partition.id);
+                if (claim != null) {
+                    peer.claims.putLast(partition.id, claim);
+                }
+            }
+        }
+        Source source = sources.get(peer.member);
+        if (reply.id() == source.queryId && !source.asked.isEmpty()) {
+            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Context.NEVER);
+            source.asked = List.of();
+            source.busyUntil = helped ? context.now : context.now + GRACE_MICROS;
+            if (helped) {
+                fetch();
+            }
+        }
+    }
+
+    /** True if an honest peer is ahead here, so that a delay may be this replica's own. */
+    boolean isBehind(Partition partition) {
+        int ahead = 0;
+        for (Peer peer : peers.others()) {
+            Peer.Claim claim = peer.claims.get(partition.id);
+            if (claim != null
+                    && peers.isAlive(peer.member)
+                    && claim.height > partition.certifiedHeight()
+                    && context.since(claim.since) >= GRACE_MICROS) {
+                ahead++;
+            }
+        }
+        return ahead > context.seat.maxFaulty();
+    }
+
+    void step() {
+        for (Peer peer : peers.others()) {
+            if (peer.head != null) {
+                peer.head.removeIf(this::has);
+            }
+            peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certifiedHeight(entry.getKey())));
+        }
+        fetch();
+    }
+
+    /** Peers take turns at first pick, so that a slow one cannot keep the same partitions to itself. */
+    private void fetch() {
+        List<Peer> others = peers.others();
+        firstToAsk = (firstToAsk + 1) % others.size();
+        for (int i = 0; i < others.size() && !context.outbox.isBacklogged(); i++) {
+            Peer peer = others.get((firstToAsk + i) % others.size());
+            if (peers.isAlive(peer.member) && context.now >= sources.get(peer.member).busyUntil) {
+                fetchFrom(peer);
+            }
+        }
+    }
+
+    private void fetchFrom(Peer peer) {
+        var asked = new ArrayList<Partition>();
+        for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
+            Partition partition = partitions.get(entry.getKey());
+            if (partition != null && isDue(partition, entry.getValue())) {
+                partition.timers.catchUpReservedUntil = context.now + RESERVATION_MICROS;
+                asked.add(partition);
+                if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
+                    break;
+                }
+            }
+        }
+        if (!asked.isEmpty()) {
+            Source source = sources.get(peer.member);
+            source.queryId = ++lastQueryId;
+            source.asked = asked;
+            source.busyUntil = context.now + REPLY_TIMEOUT_MICROS;
+            List<Height> after = asked.stream()
+                    .map(partition -> new Height(partition.id, partition.certifiedHeight()))
+                    .toList();
+            context.effects.send(peer.member, new HistoryQuery(source.queryId, after));
+        }
+    }
+
+    private boolean isDue(Partition partition, Peer.Claim claim) {
+        boolean hasNextBatch = !partition.slots.isEmpty()
+                && partition.slots.getFirst().leaf.height() <= partition.certifiedHeight() + 1;
+        return claim.height > partition.certifiedHeight()
+                && context.since(claim.since) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : GRACE_MICROS)
+                && context.now >= partition.timers.catchUpReservedUntil;
+    }
+
+    /** Starts timing the peer's latest height once the earlier one is reached. Returns false if nothing is left. */
+    private boolean renew(Peer.Claim claim, long certifiedHeight) {
+        if (claim.height <= certifiedHeight) {
+            claim.height = claim.latest;
+            claim.since = context.now;
+        }
+        return claim.height > certifiedHeight;
+    }
+
+    private boolean has(Height height) {
+        return certifiedHeight(height.partition()) >= height.height();
+    }
+
+    private long certifiedHeight(int id) {
+        Partition partition = partitions.get(id);
+        return partition == null ? 0 : partition.certifiedHeight();
+    }
+}

@@ -1,0 +1,44 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayDeque;
+
+/** What every part of a replica needs: who it is, the time, and the list of partitions to look at again. */
+final class Context {
+    /** Earlier than any time, yet safe to subtract from one. */
+    static final long NEVER = Long.MIN_VALUE / 4;
+
+    final Seat seat;
+    final Tuning tuning;
+    final long boot;
+    final Effects effects;
+    final Outbox outbox;
+
+    /** Monotonic, in microseconds. */
+    long now;
+
+    long wallMillis;
+
+    /** False until enough peers have said that this disk is not an old one. */
+    boolean isDiskVouchedFor;
+
+    long leaderChanges;
+
+    /** The replica's parts do not call each other in circles. They note a change here, and it is followed up later. */
+    final ArrayDeque<Partition> changed = new ArrayDeque<>();
+
+    Context(Seat seat, Tuning tuning, long boot, long counter, Effects effects) {
+        this.seat = seat;
+        this.tuning = tuning;
+        this.boot = boot;
+        this.effects = effects;
+        this.outbox = new Outbox(boot, counter, effects);
+    }
+
+    int self() {
+        return seat.member();
+    }
+
+    long since(long time) {
+        return now - time;
+    }
+}

@@ -1,0 +1,100 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.tallystick.ledger.wire.Standing;
+
+/** Times the leaders of the partitions that have work. Only a certificate stops a timer. */
+final class Deadlines {
+    private final Context context;
+    private final Peers peers;
+    private final Patience patience;
+    private final Requests requests;
+    private final CatchUp catchUp;
+    private final ViewChanges viewChanges;
+    private final List<Partition> watched = new ArrayList<>();
+
+    Deadlines(
+            Context context,
+            Peers peers,
+            Patience patience,
+            Requests requests,
+            CatchUp catchUp,
+            ViewChanges viewChanges) {
+        this.context = context;
+        this.peers = peers;
+        this.patience = patience;
+        this.requests = requests;
+        this.catchUp = catchUp;
+        this.viewChanges = viewChanges;
+    }
+
+    void watch(Partition partition) {
+        if (!partition.isWatched && hasWork(partition)) {
+            partition.isWatched = true;
+            watched.add(partition);
+        }
+    }
+
+    void tick() {
+        patience.update();
+        watched.removeIf(partition -> {
+            partition.isWatched = hasWork(partition);
+            return !partition.isWatched;
+        });
+        // A node that is itself behind or cut off cannot tell whose fault a delay is.
+        if (peers.standing() == Standing.CURRENT) {
+            watched.forEach(this::check);
+        }
+    }
+
+    private static boolean hasWork(Partition partition) {
+        return !partition.backlogs.isEmpty() || partition.hasUnfinishedBatches();
+    }
+
+    private void check(Partition partition) {
+        long allowed = patience.microsFor(partition);
+        boolean isLeaderDown = !peers.isFit(partition.leader());
+        boolean isOverdue = false;
+        for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+            Backlog backlog = backlogs.next();
+            long waited = waited(partition, backlog.since);
+            if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
+                continue;
+            }
+            if (requests.isNext(partition, backlog.first())) {
+                if (context.since(backlog.pushedAt) >= allowed) {
+                    requests.pushLate(partition, backlog);
+                }
+                isOverdue |= isLeaderDown || waited >= 2 * allowed;
+            } else if (waited >= 2 * allowed) {
+                requests.giveUp(backlog);
+                backlogs.remove();
+            }
+        }
+        if (partition.hasUnfinishedBatches()) {
+            if (partition.timers.unfinishedSince == Context.NEVER) {
+                partition.timers.unfinishedSince = context.now;
+            }
+            isOverdue |= (isLeaderDown || waited(partition, partition.timers.unfinishedSince) >= 2 * allowed)
+                    && !catchUp.isBehind(partition);
+        }
+        if (isOverdue) {
+            viewChanges.complain(partition);
+        } else if (needsRenewal(partition)) {
+            viewChanges.renew(partition);
+        }
+    }
+
+    private long waited(Partition partition, long since) {
+        return context.since(Math.max(since, Math.max(partition.timers.leaderSince, peers.currentSince())));
+    }
+
+    /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
+    private boolean needsRenewal(Partition partition) {
+        return partition.leader() == context.self()
+                && !partition.mayPropose
+                && (partition.isStarted() || partition.timers.viewEnteredAt == Context.NEVER);
+    }
+}

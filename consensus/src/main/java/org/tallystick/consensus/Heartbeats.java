@@ -1,0 +1,74 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+
+/** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
+final class Heartbeats {
+    private final Context context;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final List<Partition> unannounced = new ArrayList<>();
+    private long number;
+
+    Heartbeats(Context context, Partitions partitions, Peers peers) {
+        this.context = context;
+        this.partitions = partitions;
+        this.peers = peers;
+    }
+
+    void announce(Partition partition) {
+        if (!partition.isUnannounced) {
+            partition.isUnannounced = true;
+            unannounced.add(partition);
+        }
+    }
+
+    void send() {
+        number++;
+        List<Height> changed = heightsOf(unannounced);
+        unannounced.forEach(partition -> partition.isUnannounced = false);
+        unannounced.clear();
+        for (Peer peer : peers.others()) {
+            var survey = peer.wantsSurvey ? new Heartbeat.Survey(peer.boot, peer.lastSeenBeforeThisBoot()) : null;
+            List<Height> heights = survey == null ? changed : heightsOf(partitions.all());
+            boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
+            peer.wantsSurvey = false;
+            context.effects.send(
+                    peer.member,
+                    new Heartbeat(context.boot, number, peers.isFit(context.self()), wantsSurvey, survey, heights));
+        }
+    }
+
+    /** Returns the heartbeat's survey if it was made for this start of this node. */
+    Heartbeat.@Nullable Survey receive(Peer peer, Heartbeat heartbeat) {
+        if (heartbeat.boot() != peer.boot) {
+            peer.boot = heartbeat.boot();
+            peer.loseTouch();
+        } else if (heartbeat.number() != peer.heartbeatNumber + 1) {
+            peer.isSurveyed = false;
+        }
+        peer.heartbeatNumber = heartbeat.number();
+        peer.wantsSurvey |= heartbeat.wantsSurvey();
+        peers.onSaidFit(peer, heartbeat.fitToLead());
+        Heartbeat.Survey survey = heartbeat.survey();
+        if (survey == null || survey.askerBoot() != context.boot) {
+            return null;
+        }
+        peer.isSurveyed = true;
+        if (peer.head == null) {
+            peer.head = new ArrayList<>(heartbeat.heights());
+        }
+        return survey;
+    }
+
+    private static List<Height> heightsOf(List<Partition> partitions) {
+        return partitions.stream()
+                .filter(partition -> partition.certifiedHeight() > 0)
+                .map(partition -> new Height(partition.id, partition.certifiedHeight()))
+                .toList();
+    }
+}

@@ -1,0 +1,187 @@
+package org.tallystick.consensus;
+
+import java.util.BitSet;
+import java.util.List;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
+
+/** The normal case: takes each proposed leaf through PREPARE, COMMIT and ATTEST to its certificate. */
+final class Ordering {
+    private final Context context;
+    private final Partitions partitions;
+    private final Rounds rounds;
+    private final Settlement settlement;
+    private final int quorum;
+
+    Ordering(Context context, Partitions partitions, Rounds rounds, Settlement settlement) {
+        this.context = context;
+        this.partitions = partitions;
+        this.rounds = rounds;
+        this.settlement = settlement;
+        this.quorum = context.seat.quorum();
+    }
+
+    /** The inspector has checked that the proposer leads each entry's view. */
+    void onProposal(int proposer, Proposal proposal, BitSet admitted) {
+        if (rounds.get(proposal.bundle().id()) != null) {
+            return;
+        }
+        var round = new Round(proposer, proposal, admitted, context.now, context.wallMillis);
+        rounds.open(round);
+        round.forEachOpenSlot(this::place);
+        advance(round);
+    }
+
+    void onVote(Statement.Vote vote, Endorsement endorsement) {
+        var signed = new SignedVote(vote.leaves(), endorsement);
+        Round round = rounds.get(vote.bundle());
+        if (round == null) {
+            rounds.keepEarly(vote.bundle(), vote.phase(), signed);
+        } else if (round.count(vote.phase(), signed)) {
+            advance(round);
+        }
+    }
+
+    /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
+    void retry(Partition partition) {
+        for (Slot slot : partition.slots) {
+            if (slot.isClosed) {
+                continue;
+            }
+            if (slot.round.proposer == context.self() && slot.leaf.view() < partition.view()) {
+                // Frees this node's allowance for the new view's proposals.
+                rounds.close(slot);
+            } else if (!slot.isPrepared
+                    || slot.leaf.height() <= partition.certifiedHeight()
+                    || slot.votes(Phase.ATTEST) >= quorum) {
+                var proofs = new Proofs(slot.round, quorum);
+                advance(slot, proofs);
+                proofs.journal(context.outbox);
+            }
+        }
+        partition.slots.removeIf(slot -> slot.isClosed);
+    }
+
+    /** Leaves may have been waiting for their partition, their governance height, or this replica's right to vote. */
+    void retryAll() {
+        rounds.forEach(round -> round.forEachOpenSlot(this::place));
+    }
+
+    private void place(Slot slot) {
+        Partition partition = partitions.get(slot.leaf.partition());
+        if (partition == null) {
+            return;
+        }
+        if (slot.partition == null) {
+            slot.partition = partition;
+            int position = partition.slots.size();
+            while (position > 0 && partition.slots.get(position - 1).leaf.height() > slot.leaf.height()) {
+                position--;
+            }
+            partition.slots.add(position, slot);
+        }
+        partition.markChanged();
+    }
+
+    private void advance(Round round) {
+        var proofs = new Proofs(round, quorum);
+        round.forEachOpenSlot(slot -> advance(slot, proofs));
+        proofs.journal(context.outbox);
+    }
+
+    private void advance(Slot slot, Proofs proofs) {
+        Partition partition = slot.partition;
+        if (partition == null) {
+            return;
+        }
+        if (slot.leaf.height() <= partition.certifiedHeight()) {
+            rounds.close(slot);
+            return;
+        }
+        if (!slot.isPrepared && !slot.isRejected && partition.mayPrepare(slot.leaf)) {
+            prepare(partition, slot);
+        }
+        if (slot.isPrepared
+                && !slot.isLocked
+                && slot.votes(Phase.PREPARE) >= quorum
+                && partition.mayVoteIn(slot.leaf.view())) {
+            slot.isLocked = true;
+            partition.raiseLock(new Lock(slot.leaf, proofs.add(Phase.PREPARE, slot.index)));
+            context.outbox.vote(Phase.COMMIT, slot);
+        }
+        // More than f attestations include an honest one, whose signer saw a quorum commit.
+        if (slot.votes(Phase.COMMIT) >= quorum || slot.votes(Phase.ATTEST) > context.seat.maxFaulty()) {
+            commit(partition, slot, proofs);
+        }
+    }
+
+    /**
+     * Within a view a replica backs one chain only. Any two quorums share an honest member, so all the leaves that a
+     * quorum prepares in a view lie on one chain, and that chain extends the view's base.
+     */
+    private void prepare(Partition partition, Slot slot) {
+        Chain chain = partition.chain;
+        // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
+        if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
+            if (!isNext(chain, slot.batch)) {
+                return;
+            }
+            if (!isValid(partition, slot)) {
+                slot.isRejected = true;
+                return;
+            }
+            partition.hold(slot.batch);
+            chain.back(slot.batch);
+            partition.markChanged();
+        }
+        slot.isPrepared = true;
+        partition.prepare(slot.leaf);
+        context.outbox.vote(Phase.PREPARE, slot);
+    }
+
+    /** What fails here may pass later. */
+    private boolean isNext(Chain chain, Batch batch) {
+        return chain.tip().isFollowedBy(batch.header())
+                && batch.header().governanceHeight() <= partitions.governanceHeight()
+                && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES);
+    }
+
+    private boolean isValid(Partition partition, Slot slot) {
+        BatchHeader header = slot.batch.header();
+        long clock = slot.round.arrivedAtWallMillis;
+        long tolerance = context.tuning.clockToleranceMillis();
+        return slot.isAdmitted
+                && header.timeMillis() >= clock - tolerance
+                && header.timeMillis()
+                        <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
+                && header.governanceHeight() >= Math.max(partition.createdAt, partitions.minGovernanceHeight())
+                && partition.chain.isInSequence(slot.batch);
+    }
+
+    /** What a quorum has committed is final in every view, so this needs no earlier vote by this replica. */
+    private void commit(Partition partition, Slot slot, Proofs proofs) {
+        boolean shouldAttest = !slot.isAttested && partition.maySpeak();
+        boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
+        List<Batch> path = shouldAttest || isCertified ? partition.chain.pathThrough(List.of(slot.batch)) : null;
+        if (path == null) {
+            return;
+        }
+        partition.hold(slot.batch);
+        if (shouldAttest) {
+            slot.isAttested = true;
+            partition.commit(slot.leaf);
+            context.outbox.vote(Phase.ATTEST, slot);
+            partition.markChanged();
+        }
+        if (isCertified) {
+            settlement.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
+            rounds.close(slot);
+        }
+    }
+}

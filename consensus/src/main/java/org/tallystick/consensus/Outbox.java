@@ -1,0 +1,121 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.Phase;
+
+/** Gathers one group commit: what must reach the disk, and what may be said once it has. */
+final class Outbox {
+    /** Records that no statement waits for ride with the next sync, if it comes this soon. */
+    private static final long LINGER_MICROS = 10_000;
+
+    private static final long MAX_UNSYNCED_BYTES = 48L * Limits.MIB;
+
+    private final long boot;
+    private final Effects effects;
+    private final List<Round> voting = new ArrayList<>();
+    private final List<Statement> statements = new ArrayList<>();
+    private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
+    private List<JournalRecord> records = new ArrayList<>();
+    private long counter;
+    private long waitingBytes;
+    private long flushingBytes;
+    private boolean isFlushing;
+    private long lingerUntil = Long.MAX_VALUE;
+
+    Outbox(long boot, long counter, Effects effects) {
+        this.boot = boot;
+        this.counter = counter;
+        this.effects = effects;
+    }
+
+    void record(JournalRecord record) {
+        records.add(record);
+        if (record instanceof JournalRecord.Held(Batch batch)) {
+            waitingBytes += batch.sizeBytes();
+        }
+    }
+
+    void witness(Signed<Statement.Progress> progress) {
+        witnessed.put(progress.signer(), progress);
+    }
+
+    /** Says this once everything recorded so far is on the disk. */
+    void say(Statement statement) {
+        statements.add(statement);
+    }
+
+    /** Like {@link #say}, but all of a flush's votes of one phase on one bundle become one statement. */
+    void vote(Phase phase, Slot slot) {
+        if (slot.round.addOwnVote(phase, slot.index)) {
+            voting.add(slot.round);
+        }
+    }
+
+    void raiseCounter(long value) {
+        counter = Math.max(counter, value);
+        record(new JournalRecord.Counter(counter));
+    }
+
+    /** A replica whose disk cannot keep up takes on no more batches. It catches up later. */
+    boolean isBacklogged() {
+        return waitingBytes + flushingBytes > MAX_UNSYNCED_BYTES;
+    }
+
+    void onFlushed() {
+        isFlushing = false;
+        flushingBytes = 0;
+    }
+
+    /** Starts a flush if one is due. Returns when to call again. */
+    long flushIfDue(long now, long wallMillis) {
+        boolean hasNews = !statements.isEmpty() || !voting.isEmpty();
+        if (isFlushing || (!hasNews && records.isEmpty() && witnessed.isEmpty())) {
+            return Long.MAX_VALUE;
+        }
+        lingerUntil = Math.min(lingerUntil, now + LINGER_MICROS);
+        if (!hasNews && now < lingerUntil && !isBacklogged()) {
+            return lingerUntil;
+        }
+        if (hasNews) {
+            // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one.
+            raiseCounter(Math.max(counter + 1, wallMillis * 1000));
+        }
+        witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
+        witnessed.clear();
+        var flush = new Flush(records, takeStatements());
+        records = new ArrayList<>();
+        flushingBytes = waitingBytes;
+        waitingBytes = 0;
+        isFlushing = true;
+        lingerUntil = Long.MAX_VALUE;
+        effects.flush(flush);
+        return Long.MAX_VALUE;
+    }
+
+    private List<Statement> takeStatements() {
+        // Attestations go last, where paths are shortest, because theirs are sent to every client.
+        for (Phase phase : Phase.values()) {
+            voting.forEach(round -> round.takeOwnVote(phase).ifPresent(statements::add));
+        }
+        voting.clear();
+        var taken = new ArrayList<Statement>(statements.size() + 1);
+        for (Statement statement : statements) {
+            if (taken.size() % Envelope.MAX_STATEMENTS == 0) {
+                taken.add(new Statement.Progress(counter, boot));
+            }
+            taken.add(statement);
+        }
+        statements.clear();
+        return taken;
+    }
+}

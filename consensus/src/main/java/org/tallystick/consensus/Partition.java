@@ -1,0 +1,213 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.Leaf;
+
+/** One PBFT instance's state at one replica. The methods that change what it must remember also journal it. */
+final class Partition {
+    final int id;
+    /** The governance height at which it was created. */
+    final long createdAt;
+
+    final Chain chain;
+    /** Its leaves in unfinished rounds, lowest first. */
+    final List<Slot> slots = new ArrayList<>(2);
+    /** Its slices that wait to be certified. */
+    final LinkedHashMap<PublisherId, Backlog> backlogs = new LinkedHashMap<>();
+
+    final Timers timers = new Timers();
+
+    /** True while it may have cast votes here that it no longer remembers. */
+    boolean hasForgotten;
+    /** True if it started this view itself since its last restart, and so knows all that it proposed in it. */
+    boolean mayPropose;
+
+    // Whether it is on each of the replica's work lists.
+    boolean isChanged;
+    boolean isWatched;
+    boolean isReady;
+    boolean isUnannounced;
+    /** True until the waiting slices have been sent to a new leader. */
+    boolean hasNewLeader;
+
+    private final Context context;
+    private long view;
+    private long askedView;
+    private int leader;
+    private boolean isStarted;
+    private Lock lock;
+    private Leaf prepared;
+    private long committedHeight;
+    private long inheritedHeight;
+    private @Nullable Ballots ballots;
+
+    Partition(Context context, long createdAt, RecoveredPartition stored) {
+        this.context = context;
+        this.id = stored.partition();
+        this.createdAt = createdAt;
+        ChainHead genesis = ChainHead.genesis(context.seat.roster().exchange(), id);
+        chain = new Chain(Objects.requireNonNullElse(stored.certified(), genesis), stored.sequences(), stored.held());
+        view = stored.view();
+        askedView = stored.askedView();
+        leader = leaderOf(view);
+        lock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
+        prepared =
+                Objects.requireNonNullElse(stored.prepared(), Lock.at(genesis).leaf());
+        committedHeight = stored.committed() == null ? 0 : stored.committed().height();
+        // Its own last vote in this view, or a quorum's, shows where the view had got to.
+        if (prepared.view() != view || !prepared.outranks(lock.leaf()) || !startFrom(prepared)) {
+            startFromLock();
+        }
+        inheritedHeight = 0;
+    }
+
+    long view() {
+        return view;
+    }
+
+    long askedView() {
+        return askedView;
+    }
+
+    int leader() {
+        return leader;
+    }
+
+    int leaderOf(long anyView) {
+        return Succession.leader(id, anyView, context.seat.size());
+    }
+
+    /** True once it knows what the present view builds on. */
+    boolean isStarted() {
+        return isStarted;
+    }
+
+    Lock lock() {
+        return lock;
+    }
+
+    long certifiedHeight() {
+        return chain.certified().height();
+    }
+
+    /** Made on first use, as most partitions never change view. */
+    Ballots ballots() {
+        if (ballots == null) {
+            ballots = new Ballots(context.seat.size());
+        }
+        return ballots;
+    }
+
+    boolean maySpeak() {
+        return context.isDiskVouchedFor && !hasForgotten;
+    }
+
+    boolean mayVoteIn(long voteView) {
+        return isStarted && voteView == view && maySpeak();
+    }
+
+    /** A replica prepares at most one batch for each view and height, and never goes back. */
+    boolean mayPrepare(Leaf leaf) {
+        return mayVoteIn(leaf.view()) && leaf.outranks(prepared);
+    }
+
+    /** True if some batch may be committed and still lacks its certificate. */
+    boolean hasUnfinishedBatches() {
+        return Math.max(lock.leaf().height(), Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
+    }
+
+    void hold(Batch batch) {
+        if (chain.hold(batch)) {
+            context.outbox.record(new JournalRecord.Held(batch));
+        }
+    }
+
+    void prepare(Leaf leaf) {
+        prepared = leaf;
+        context.outbox.record(new JournalRecord.Prepared(leaf));
+    }
+
+    void commit(Leaf leaf) {
+        if (leaf.height() > committedHeight) {
+            committedHeight = leaf.height();
+            context.outbox.record(new JournalRecord.Committed(leaf));
+        }
+    }
+
+    /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
+    void raiseLock(Lock other) {
+        if (other.leaf().outranks(lock.leaf())) {
+            lock = other;
+            if (lock.leaf().view() > view) {
+                enter(lock.leaf().view());
+            }
+            if (!isStarted) {
+                startFromLock();
+            }
+        }
+        markChanged();
+    }
+
+    void noteAsked(long wantedView) {
+        if (wantedView > askedView) {
+            askedView = wantedView;
+            context.outbox.record(new JournalRecord.View(id, view, askedView));
+        }
+    }
+
+    /** Leaves the present view for good. */
+    void enter(long laterView) {
+        boolean wasPlanned = ballots().wasPlanned(laterView);
+        view = laterView;
+        askedView = Math.max(askedView, view);
+        context.outbox.record(new JournalRecord.View(id, view, askedView));
+        isStarted = false;
+        mayPropose = false;
+        inheritedHeight = 0;
+        chain.backOnly(List.of());
+        int formerLeader = leader;
+        leader = leaderOf(view);
+        if (leader != formerLeader) {
+            context.leaderChanges++;
+            hasNewLeader = true;
+        }
+        timers.onNewView(context.now, leader != formerLeader && !wasPlanned);
+        ballots().onEntering(view);
+        markChanged();
+    }
+
+    /** Starts the present view on top of {@code base}, if it holds the batches up to there. */
+    boolean startFrom(Leaf base) {
+        List<Batch> path = chain.pathTo(base);
+        if (path == null) {
+            return false;
+        }
+        chain.backOnly(path);
+        isStarted = true;
+        inheritedHeight = base.height();
+        markChanged();
+        return true;
+    }
+
+    private void startFromLock() {
+        if (lock.leaf().view() == view) {
+            startFrom(lock.leaf());
+        }
+    }
+
+    void markChanged() {
+        if (!isChanged) {
+            isChanged = true;
+            context.changed.add(this);
+        }
+    }
+}

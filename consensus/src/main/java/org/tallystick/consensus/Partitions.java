@@ -1,0 +1,88 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
+
+/** The partitions that this node hosts, as the governance log has created them. */
+final class Partitions {
+    /** A new batch must be judged under all the governance that a voter has held for this long. */
+    private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
+
+    private record Learned(long at, long height) {}
+
+    private final Context context;
+    private final Catalog catalog;
+    private final Map<Integer, Partition> byId = new HashMap<>();
+    private final List<Partition> all = new ArrayList<>();
+    private final Partition governance;
+    private final ArrayDeque<Learned> recentGovernance = new ArrayDeque<>();
+    private long settledGovernanceHeight;
+
+    Partitions(Context context, RecoveredState recovered) {
+        this.context = context;
+        catalog = new Catalog(context.seat.roster());
+        var stored = new HashMap<Integer, RecoveredPartition>();
+        recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
+        governance = add(Catalog.GOVERNANCE_PARTITION, 0, stored);
+        governance.mayPropose = recovered.counter() == 0 && governance.leader() == context.self();
+        recovered.governance().forEach(batch -> create(batch, stored));
+    }
+
+    @Nullable
+    Partition get(int id) {
+        return byId.get(id);
+    }
+
+    List<Partition> all() {
+        return all;
+    }
+
+    long governanceHeight() {
+        return catalog.head().height();
+    }
+
+    /** The lowest governance height that this replica accepts in a new batch. */
+    long minGovernanceHeight() {
+        while (!recentGovernance.isEmpty()
+                && context.since(recentGovernance.getFirst().at()) > GOVERNANCE_GRACE_MICROS) {
+            settledGovernanceHeight = recentGovernance.removeFirst().height();
+        }
+        return settledGovernanceHeight;
+    }
+
+    void applyGovernance(Batch batch) {
+        recentGovernance.add(new Learned(context.now, batch.height()));
+        for (Partition partition : create(batch, Map.of())) {
+            // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
+            partition.hasForgotten = governance.hasForgotten;
+            partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
+        }
+    }
+
+    private List<Partition> create(Batch batch, Map<Integer, RecoveredPartition> stored) {
+        var created = new ArrayList<Partition>();
+        for (Topic topic : catalog.apply(batch)) {
+            for (int i = 0; topic.group() == context.seat.groupId() && i < topic.partitionCount(); i++) {
+                created.add(add(topic.partitionId(i), topic.createdAtHeight(), stored));
+            }
+        }
+        return created;
+    }
+
+    private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
+        var blank = new RecoveredPartition(id, 0, 0, null, Map.of(), List.of(), null, null, null);
+        var partition = new Partition(context, createdAt, stored.getOrDefault(id, blank));
+        byId.put(id, partition);
+        all.add(partition);
+        return partition;
+    }
+}

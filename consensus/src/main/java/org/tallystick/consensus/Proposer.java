@@ -1,0 +1,158 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Leaf;
+
+/** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
+final class Proposer {
+    private static final int BATCH_BYTES = 512 * Limits.KIB;
+    private static final int BUNDLE_BYTES = 2 * Limits.MIB;
+    /** Half of what a follower accepts, so that one that is a little behind can still vote. */
+    private static final int PIPELINE_BATCHES = Limits.MAX_RANGE_BATCHES / 2;
+
+    private static final int PIPELINE_BYTES = Limits.MAX_RANGE_BYTES / 2;
+
+    private final Context context;
+    private final Partitions partitions;
+    private final Rounds rounds;
+    private final Ordering ordering;
+    private final ArrayDeque<Partition> ready = new ArrayDeque<>();
+    private long proposedAt = Context.NEVER;
+
+    Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering) {
+        this.context = context;
+        this.partitions = partitions;
+        this.rounds = rounds;
+        this.ordering = ordering;
+    }
+
+    void consider(Partition partition) {
+        if (partition.mayPropose
+                && !partition.isReady
+                && (!partition.backlogs.isEmpty() || inherited(partition) != null)) {
+            partition.isReady = true;
+            ready.add(partition);
+        }
+    }
+
+    /** Proposes at once after a quiet spell, and otherwise at the set pace. */
+    void proposeIfDue() {
+        if (context.now >= nextProposalAt()) {
+            propose();
+        }
+    }
+
+    long nextProposalAt() {
+        return ready.isEmpty() || !canPropose()
+                ? Long.MAX_VALUE
+                : Math.max(context.now, proposedAt + context.tuning.paceMicros());
+    }
+
+    private boolean canPropose() {
+        return context.isDiskVouchedFor && rounds.hasRoomToPropose(context.self()) && !context.outbox.isBacklogged();
+    }
+
+    private void propose() {
+        var entries = new ArrayList<Proposal.Entry>();
+        var proposing = new ArrayList<Partition>();
+        int bytes = 0;
+        while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
+            Partition partition = ready.removeFirst();
+            partition.isReady = false;
+            Proposal.Entry entry = partition.mayPropose ? nextEntry(partition) : null;
+            if (entry != null) {
+                entries.add(entry);
+                proposing.add(partition);
+                bytes += entry.batch().sizeBytes();
+            }
+        }
+        if (entries.isEmpty()) {
+            return;
+        }
+        proposedAt = context.now;
+        var proposal = new Proposal(entries);
+        // It need not wait for the sync, since a proposal is no vote. The price: see Partition.mayPropose.
+        context.effects.broadcast(proposal);
+        var admitted = new BitSet();
+        admitted.set(0, entries.size());
+        ordering.onProposal(context.self(), proposal, admitted);
+        for (int i = 0; i < entries.size(); i++) {
+            // If it could not back its own batch it would propose that height again. It asks for a fresh view instead.
+            Partition partition = proposing.get(i);
+            partition.mayPropose &=
+                    partition.chain.tip().hash().equals(entries.get(i).batch().hash());
+        }
+    }
+
+    /**
+     * The end of a chain inherited from an earlier view. Only that is proposed again: a vote on an earlier batch of it
+     * would make a short new lock, which would outrank a longer committed one.
+     */
+    private @Nullable Batch inherited(Partition partition) {
+        Batch last = partition.chain.lastBacked();
+        return last != null && partition.mayPrepare(Leaf.of(partition.view(), last)) ? last : null;
+    }
+
+    private Proposal.@Nullable Entry nextEntry(Partition partition) {
+        Batch inherited = inherited(partition);
+        if (inherited != null) {
+            return new Proposal.Entry(partition.view(), inherited, List.of());
+        }
+        if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)) {
+            return null;
+        }
+        List<Submission> chosen = choose(partition);
+        if (chosen.isEmpty()) {
+            return null;
+        }
+        Seat seat = context.seat;
+        Batch batch = Batch.after(
+                partition.chain.tip(),
+                seat.groupId(),
+                seat.roster().epoch(),
+                context.wallMillis,
+                partitions.governanceHeight(),
+                chosen.stream().map(Submission::slice).toList());
+        return new Proposal.Entry(
+                partition.view(),
+                batch,
+                chosen.stream().map(Submission::admission).toList());
+    }
+
+    /** Takes each publisher's next slices. Those that filled a batch go to the back of the line for the next. */
+    private List<Submission> choose(Partition partition) {
+        var chosen = new ArrayList<Submission>();
+        int bytes = 0;
+        for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
+            SequenceState state = partition.chain.sequenceAtTip(entry.getKey());
+            Backlog.Request next;
+            while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
+                    && state.isFollowedBy(next.header())) {
+                bytes += next.submission().sizeBytes();
+                if (!chosen.isEmpty() && (bytes > BATCH_BYTES || chosen.size() == Limits.MAX_BATCH_SLICES)) {
+                    chosen.forEach(
+                            served -> sendToBack(partition, served.header().publisher()));
+                    return chosen;
+                }
+                chosen.add(next.submission());
+                state = SequenceState.after(next.header());
+            }
+        }
+        return chosen;
+    }
+
+    private static void sendToBack(Partition partition, PublisherId publisher) {
+        partition.backlogs.putLast(publisher, partition.backlogs.get(publisher));
+    }
+}

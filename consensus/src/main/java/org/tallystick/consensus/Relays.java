@@ -1,0 +1,63 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Submission;
+
+/** Gathers the slices bound for each peer, so that they share packets. */
+final class Relays {
+    private static final int MESSAGE_BYTES = Limits.MIB;
+
+    private final Context context;
+    private final List<List<Submission>> waiting;
+    private boolean hasWaiting;
+    private long sentAt = Context.NEVER;
+
+    Relays(Context context) {
+        this.context = context;
+        waiting = IntStream.range(0, context.seat.size())
+                .<List<Submission>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+    }
+
+    void send(int member, Submission submission) {
+        if (member != context.self()) {
+            waiting.get(member).add(submission);
+            hasWaiting = true;
+        }
+    }
+
+    /** Returns when to call again. */
+    long sendIfDue() {
+        if (!hasWaiting) {
+            return Long.MAX_VALUE;
+        }
+        long dueAt = sentAt + context.tuning.paceMicros();
+        if (context.now < dueAt) {
+            return dueAt;
+        }
+        for (int member = 0; member < waiting.size(); member++) {
+            sendAll(member, waiting.get(member));
+        }
+        hasWaiting = false;
+        sentAt = context.now;
+        return Long.MAX_VALUE;
+    }
+
+    private void sendAll(int member, List<Submission> submissions) {
+        int from = 0;
+        int bytes = 0;
+        for (int to = 1; to <= submissions.size(); to++) {
+            bytes += submissions.get(to - 1).sizeBytes();
+            if (to == submissions.size() || to - from == Relay.MAX_SUBMISSIONS || bytes >= MESSAGE_BYTES) {
+                context.effects.send(member, new Relay(List.copyOf(submissions.subList(from, to))));
+                from = to;
+                bytes = 0;
+            }
+        }
+        submissions.clear();
+    }
+}

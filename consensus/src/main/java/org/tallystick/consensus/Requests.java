@@ -1,0 +1,185 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
+
+/** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
+final class Requests {
+    private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
+
+    private final Context context;
+    private final Partitions partitions;
+    private final Patience patience;
+    private final Relays relays;
+    private final Allowances allowances;
+
+    /** Relayed slices for partitions that this replica may be about to hear of. */
+    private final ArrayDeque<Backlog.Request> early = new ArrayDeque<>();
+
+    private long earlyBytes;
+
+    Requests(Context context, Partitions partitions, Patience patience, Relays relays) {
+        this.context = context;
+        this.partitions = partitions;
+        this.patience = patience;
+        this.relays = relays;
+        this.allowances = new Allowances(context.seat);
+    }
+
+    /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
+    void add(Submission submission, int origin) {
+        var request = new Backlog.Request(submission, origin);
+        SliceHeader header = request.header();
+        Partition partition = partitions.get(header.partition());
+        if (partition == null) {
+            keepEarly(request);
+        } else if (!partition.chain.certifiedSequence(header.publisher()).hasPassed(header)) {
+            queue(partition, request);
+        } else if (isLocal(request)) {
+            context.effects.passed(header);
+        }
+    }
+
+    private void queue(Partition partition, Backlog.Request request) {
+        SliceHeader header = request.header();
+        Backlog backlog = partition.backlogs.get(header.publisher());
+        Backlog.Request rival = backlog == null ? null : backlog.byFirstSequence.get(header.firstSequence());
+        if (rival != null && !replaces(request, rival)) {
+            return;
+        }
+        boolean isNext = isNext(partition, request);
+        if (!allowances.hasRoom(request, isNext)) {
+            refuse(request, Refusal.BUSY);
+            return;
+        }
+        if (backlog == null) {
+            backlog = new Backlog();
+            backlog.restartTimer(context.now);
+            partition.backlogs.put(header.publisher(), backlog);
+        } else if (rival != null) {
+            allowances.release(rival);
+        } else if (isNext) {
+            backlog.restartTimer(context.now);
+        }
+        backlog.byFirstSequence.put(header.firstSequence(), request);
+        allowances.take(request);
+        if (request.origin() != partition.leader()) {
+            relays.send(partition.leader(), request.submission());
+        }
+        partition.markChanged();
+    }
+
+    /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
+    private boolean replaces(Backlog.Request request, Backlog.Request rival) {
+        int bySession = Long.compare(request.header().session(), rival.header().session());
+        return bySession > 0 || (bySession == 0 && isLocal(request) && !isLocal(rival));
+    }
+
+    private void keepEarly(Backlog.Request request) {
+        if (isLocal(request)) {
+            refuse(request, Refusal.UNKNOWN_PARTITION);
+            return;
+        }
+        early.add(request);
+        earlyBytes += request.submission().sizeBytes();
+        while (earlyBytes > MAX_EARLY_BYTES) {
+            earlyBytes -= early.removeFirst().submission().sizeBytes();
+        }
+    }
+
+    void retryEarly() {
+        List<Backlog.Request> again = List.copyOf(early);
+        early.clear();
+        earlyBytes = 0;
+        again.forEach(request -> add(request.submission(), request.origin()));
+    }
+
+    void onCertified(Partition partition, List<Batch> batches) {
+        for (int i = 0; i < batches.size() && !partition.backlogs.isEmpty(); i++) {
+            for (Slice slice : batches.get(i).slices()) {
+                Backlog backlog = partition.backlogs.get(slice.header().publisher());
+                if (backlog != null) {
+                    dropPassed(partition, backlog, slice);
+                }
+            }
+        }
+    }
+
+    private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
+        SequenceState state = SequenceState.after(logged.header());
+        while (!backlog.byFirstSequence.isEmpty()
+                && state.hasPassed(backlog.first().header())) {
+            Backlog.Request request = backlog.byFirstSequence.pollFirstEntry().getValue();
+            allowances.release(request);
+            if (isLocal(request) && !request.submission().slice().digest().equals(logged.digest())) {
+                context.effects.passed(request.header());
+            }
+        }
+        if (backlog.byFirstSequence.isEmpty()) {
+            partition.backlogs.remove(logged.header().publisher());
+        }
+        patience.observe(partition, backlog.since);
+        backlog.restartTimer(context.now);
+    }
+
+    /** True if nothing but the leader keeps it out of the log. */
+    boolean isNext(Partition partition, Backlog.Request request) {
+        return partition.chain.certifiedSequence(request.header().publisher()).isFollowedBy(request.header());
+    }
+
+    void sendToNewLeader(Partition partition) {
+        for (Backlog backlog : partition.backlogs.values()) {
+            backlog.pushedAt = Context.NEVER;
+            sendLocal(partition.leader(), backlog);
+        }
+    }
+
+    /** A late slice goes from its home to every replica, so that a leader that ignores it is seen by all to do so (P6). */
+    void pushLate(Partition partition, Backlog backlog) {
+        backlog.pushedAt = context.now;
+        Backlog.Request first = backlog.first();
+        if (!isLocal(first)) {
+            relays.send(partition.leader(), first.submission());
+        }
+        for (int member = 0; member < context.seat.size(); member++) {
+            if (member == partition.leader()) {
+                sendLocal(member, backlog);
+            } else if (isLocal(first) || partition.leader() == context.self()) {
+                relays.send(member, first.submission());
+            }
+        }
+    }
+
+    private void sendLocal(int member, Backlog backlog) {
+        for (Backlog.Request request : backlog.byFirstSequence.values()) {
+            if (isLocal(request)) {
+                relays.send(member, request.submission());
+            }
+        }
+    }
+
+    /** The caller removes the backlog from its partition. */
+    void giveUp(Backlog backlog) {
+        for (Backlog.Request request : backlog.byFirstSequence.values()) {
+            allowances.release(request);
+            refuse(request, Refusal.SEQUENCE_GAP);
+        }
+    }
+
+    private void refuse(Backlog.Request request, Refusal reason) {
+        if (isLocal(request)) {
+            context.effects.refused(request.header(), reason);
+        }
+    }
+
+    private boolean isLocal(Backlog.Request request) {
+        return request.origin() == context.self();
+    }
+}

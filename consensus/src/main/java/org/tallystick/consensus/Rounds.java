@@ -1,0 +1,115 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
+
+/**
+ * The rounds under way, and votes that came before their proposal. Each peer has its own allowance, so none can push out
+ * another's. Forgetting either is always safe: catch-up or a view change makes up for it.
+ */
+final class Rounds {
+    static final int MAX_ROUNDS_PER_PROPOSER = 4096;
+    static final long MAX_BYTES_PER_PROPOSER = 48L * Limits.MIB;
+
+    private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
+    private static final long LIFETIME_MICROS = 30_000_000;
+
+    record Key(BundleId bundle, Phase phase) {}
+
+    private static final class Share {
+        final LinkedHashSet<Round> rounds = new LinkedHashSet<>();
+        final LinkedHashMap<Key, List<SignedVote>> earlyVotes = new LinkedHashMap<>();
+        long bytes;
+        int earlyVoteCount;
+    }
+
+    private final Map<BundleId, Round> byId = new HashMap<>();
+    private final List<Share> shares;
+
+    Rounds(int members) {
+        shares = IntStream.range(0, members).mapToObj(_ -> new Share()).toList();
+    }
+
+    @Nullable
+    Round get(BundleId id) {
+        return byId.get(id);
+    }
+
+    void open(Round round) {
+        Share share = shares.get(round.proposer);
+        byId.put(round.bundle.id(), round);
+        share.rounds.add(round);
+        round.forEachOpenSlot(slot -> share.bytes += slot.costBytes());
+        while (share.bytes > MAX_BYTES_PER_PROPOSER || share.rounds.size() > MAX_ROUNDS_PER_PROPOSER) {
+            share.rounds.getFirst().forEachOpenSlot(this::close);
+        }
+        for (Phase phase : Phase.values()) {
+            var key = new Key(round.bundle.id(), phase);
+            for (Share voter : shares) {
+                List<SignedVote> early = voter.earlyVotes.remove(key);
+                if (early != null) {
+                    voter.earlyVoteCount -= early.size();
+                    early.forEach(vote -> round.count(phase, vote));
+                }
+            }
+        }
+    }
+
+    /** The partition drops the slot from its own list when it is next looked at. */
+    void close(Slot slot) {
+        Round round = slot.round;
+        Share share = shares.get(round.proposer);
+        slot.isClosed = true;
+        round.slots[slot.index] = null;
+        share.bytes -= slot.costBytes();
+        if (--round.openSlots == 0) {
+            byId.remove(round.bundle.id());
+            share.rounds.remove(round);
+        }
+        if (slot.partition != null) {
+            slot.partition.markChanged();
+        }
+    }
+
+    /** Votes for rounds already finished end up here too, and are pushed out in time. */
+    void keepEarly(BundleId bundle, Phase phase, SignedVote vote) {
+        Share share = shares.get(vote.signer());
+        share.earlyVotes
+                .computeIfAbsent(new Key(bundle, phase), _ -> new ArrayList<>(1))
+                .add(vote);
+        share.earlyVoteCount++;
+        while (share.earlyVoteCount > MAX_EARLY_VOTES_PER_PEER) {
+            share.earlyVoteCount -= share.earlyVotes.pollFirstEntry().getValue().size();
+        }
+    }
+
+    /** A leader stops at half its allowance, so that a follower that is a little behind has room for it all. */
+    boolean hasRoomToPropose(int member) {
+        Share share = shares.get(member);
+        return share.bytes < MAX_BYTES_PER_PROPOSER / 2 && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+    }
+
+    void expire(long now) {
+        for (Share share : shares) {
+            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > LIFETIME_MICROS) {
+                share.rounds.getFirst().forEachOpenSlot(this::close);
+            }
+        }
+    }
+
+    /** The action must not open or close anything. */
+    void forEach(Consumer<Round> action) {
+        shares.forEach(share -> share.rounds.forEach(action));
+    }
+}

@@ -1,0 +1,65 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** All that follows from a certificate, whether this replica assembled it or fetched it. */
+final class Settlement {
+    private final Context context;
+    private final Partitions partitions;
+    private final Requests requests;
+    private final Heartbeats heartbeats;
+    private long certifiedBatches;
+
+    Settlement(Context context, Partitions partitions, Requests requests, Heartbeats heartbeats) {
+        this.context = context;
+        this.partitions = partitions;
+        this.requests = requests;
+        this.heartbeats = heartbeats;
+    }
+
+    long certifiedBatches() {
+        return certifiedBatches;
+    }
+
+    /** The caller holds the path's batches and journals the certificate. */
+    void certify(Partition partition, List<Batch> path, Leaf leaf, Supplier<QuorumProof> certificate) {
+        partition.chain.certify(path);
+        partition.raiseLock(new Lock(leaf, certificate));
+        certifiedBatches += path.size();
+        if (partition.id == Catalog.GOVERNANCE_PARTITION) {
+            path.forEach(partitions::applyGovernance);
+        }
+        context.effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
+        requests.onCertified(partition, path);
+        partition.timers.onCertificate();
+        heartbeats.announce(partition);
+    }
+
+    /** Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain. */
+    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches) {
+        Leaf leaf = proof.leaf();
+        boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
+        List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
+        if (path == null) {
+            return false;
+        }
+        path.forEach(partition::hold);
+        if (proof.phase() == Phase.ATTEST && !path.isEmpty()) {
+            context.outbox.record(new JournalRecord.Adopted(proof));
+            certify(partition, path, leaf, () -> proof);
+        } else if (leaf.outranks(partition.lock().leaf())) {
+            context.outbox.record(new JournalRecord.Adopted(proof));
+            partition.raiseLock(Lock.of(proof));
+        }
+        partition.markChanged();
+        return true;
+    }
+}

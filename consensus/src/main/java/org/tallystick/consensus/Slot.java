@@ -1,0 +1,45 @@
+package org.tallystick.consensus;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+
+/** One leaf of one round, and how far this replica has got with it. */
+final class Slot {
+    /** What a slot costs in memory beyond its batch. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    final Round round;
+    final int index;
+    final Leaf leaf;
+    final Batch batch;
+    /** True if its slices are known to come from their publishers. */
+    final boolean isAdmitted;
+
+    /** Null until the governance log has created it here. */
+    @Nullable
+    Partition partition;
+
+    boolean isRejected;
+    boolean isPrepared;
+    boolean isLocked;
+    boolean isAttested;
+    boolean isClosed;
+
+    Slot(Round round, int index, Batch batch, boolean isAdmitted) {
+        this.round = round;
+        this.index = index;
+        this.leaf = round.bundle.leaves().get(index);
+        this.batch = batch;
+        this.isAdmitted = isAdmitted;
+    }
+
+    int votes(Phase phase) {
+        return round.countVotes(phase, index);
+    }
+
+    int costBytes() {
+        return batch.sizeBytes() + OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,35 @@
+package org.tallystick.consensus;
+
+/** The moments from which one partition's leader is timed. They are plain numbers, so an idle partition costs nothing. */
+final class Timers {
+    private static final int MAX_DOUBLINGS = 4;
+
+    long viewEnteredAt = Context.NEVER;
+    /** When the present leader took over from one that failed. Nothing is held against it from before then. */
+    long leaderSince = Context.NEVER;
+    /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
+    long unfinishedSince = Context.NEVER;
+
+    long catchUpReservedUntil = Context.NEVER;
+
+    private int failedLeaders;
+
+    /** A planned change buys no time, or a leader could stall for ever by asking for one after another. */
+    void onNewView(long now, boolean leaderFailed) {
+        viewEnteredAt = now;
+        if (leaderFailed) {
+            leaderSince = now;
+            failedLeaders++;
+        }
+    }
+
+    void onCertificate() {
+        unfinishedSince = Context.NEVER;
+        failedLeaders = 0;
+    }
+
+    /** Each leader in a row that fails doubles the next one's time, in case the fault is in the timeout. */
+    long backOff(long patienceMicros) {
+        return patienceMicros << Math.clamp(failedLeaders - 1, 0, MAX_DOUBLINGS);
+    }
+}

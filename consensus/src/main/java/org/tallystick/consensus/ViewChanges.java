@@ -1,0 +1,167 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+
+/**
+ * Decides when to leave a view. Asking is not leaving: a replica joins in at f+1 asks, one of which must be honest, and
+ * leaves at a quorum, by when enough honest members have asked to bring all the others along.
+ */
+final class ViewChanges {
+    /** An ask is said again after one period of least patience, and lapses after this many. */
+    private static final int ASK_LIFETIME_PERIODS = 6;
+
+    private final Context context;
+    private final Peers peers;
+    private final long periodMicros;
+
+    ViewChanges(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+        this.periodMicros = context.tuning.minPatienceMicros();
+    }
+
+    /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
+    void complain(Partition partition) {
+        Ballots.Ask own = partition.ballots().ownAsk;
+        if (!partition.maySpeak() || (own != null && own.blames() && context.since(own.at()) < periodMicros)) {
+            return;
+        }
+        if (!partition.isStarted()) {
+            report(partition);
+            if (partition.leader() != context.self()) {
+                context.effects.send(partition.leader(), new ViewQuery(partition.id));
+            }
+        }
+        ask(
+                partition,
+                nextFitView(partition, Math.max(partition.view() + 1, partition.askedView()), partition.leader()),
+                true);
+    }
+
+    /** Asks for the next view that has the same leader. */
+    void renew(Partition partition) {
+        plan(partition, partition.view() + context.seat.size());
+    }
+
+    /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
+    void plan(Partition partition, long view) {
+        if (context.since(partition.timers.viewEnteredAt) >= 2 * periodMicros && !isComplaining(partition)) {
+            ask(partition, view, false);
+        }
+    }
+
+    /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
+    long nextFitView(Partition partition, long from, int excluded) {
+        for (long view = from; view < from + context.seat.size(); view++) {
+            if (partition.leaderOf(view) != excluded && peers.isFit(partition.leaderOf(view))) {
+                return view;
+            }
+        }
+        return from;
+    }
+
+    void onAsk(int member, Partition partition, long view, boolean blames) {
+        if (view <= partition.view()) {
+            remind(partition, view, blames);
+            return;
+        }
+        Ballots.@Nullable Ask[] asks = partition.ballots().asks;
+        Ballots.Ask earlier = asks[member];
+        if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk()) {
+            asks[member] = new Ballots.Ask(view, blames, context.now);
+        }
+        // A leader's own word is enough to give up its view.
+        if (!blames
+                && member == partition.leader()
+                && view <= partition.view() + context.seat.size()
+                && peers.isFit(partition.leaderOf(view))) {
+            plan(partition, view);
+        }
+        tally(partition);
+    }
+
+    /** Tells a member that asks for a view long past where the others are. */
+    private void remind(Partition partition, long askedFor, boolean blames) {
+        Ballots ballots = partition.ballots();
+        boolean mayBeReminder = blames && askedFor == partition.view();
+        long quietSince = Math.max(ballots.remindedAt, partition.timers.viewEnteredAt);
+        if (partition.maySpeak()
+                && !mayBeReminder
+                && context.since(quietSince) >= 2 * periodMicros
+                && !isComplaining(partition)) {
+            ballots.remindedAt = context.now;
+            context.outbox.say(new Statement.AskView(partition.id, partition.view(), true));
+        }
+    }
+
+    private void tally(Partition partition) {
+        Ballots ballots = partition.ballots();
+        long toEnter = highestWith(context.seat.quorum(), partition);
+        if (toEnter > partition.view()) {
+            if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
+                peers.onDeposed(partition.leader());
+            }
+            partition.enter(toEnter);
+            report(partition);
+        }
+        long toJoin = highestWith(context.seat.maxFaulty() + 1, partition);
+        if (toJoin > partition.view()) {
+            boolean blames = ballots.count(oldestLiveAsk(), ask -> ask.blames() && ask.supports(toJoin))
+                    > context.seat.maxFaulty();
+            ask(partition, toJoin, blames || isComplaining(partition));
+        }
+    }
+
+    private long highestWith(int supporters, Partition partition) {
+        Ballots ballots = partition.ballots();
+        long highest = partition.view();
+        for (Ballots.Ask candidate : ballots.asks) {
+            if (candidate != null
+                    && candidate.view() > highest
+                    && ballots.count(oldestLiveAsk(), ask -> ask.supports(candidate.view())) >= supporters) {
+                highest = candidate.view();
+            }
+        }
+        return highest;
+    }
+
+    private void ask(Partition partition, long view, boolean blames) {
+        Ballots ballots = partition.ballots();
+        Ballots.Ask own = ballots.ownAsk;
+        boolean isSaid = own != null
+                && own.supports(view)
+                && (own.blames() || !blames)
+                && context.since(own.at()) < periodMicros;
+        if (partition.maySpeak() && !isSaid) {
+            ballots.ownAsk = new Ballots.Ask(view, blames, context.now);
+            partition.noteAsked(view);
+            context.outbox.say(new Statement.AskView(partition.id, view, blames));
+        }
+    }
+
+    private void report(Partition partition) {
+        if (!partition.maySpeak()) {
+            return;
+        }
+        var echoes = new ArrayList<Statement.Echo>();
+        partition.ballots().nonces.forEach((member, nonce) -> {
+            if (partition.view() > nonce.floor() && peers.isRejoining(member, nonce.boot())) {
+                echoes.add(new Statement.Echo(member, nonce.boot()));
+            }
+        });
+        context.outbox.say(
+                new Statement.Report(partition.view(), partition.lock().leaf(), echoes));
+    }
+
+    private boolean isComplaining(Partition partition) {
+        Ballots.Ask own = partition.ballots().ownAsk;
+        return own != null && own.blames() && context.since(own.at()) < 2 * periodMicros;
+    }
+
+    private long oldestLiveAsk() {
+        return context.now - ASK_LIFETIME_PERIODS * periodMicros;
+    }
+}

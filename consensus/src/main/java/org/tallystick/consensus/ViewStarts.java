@@ -1,0 +1,196 @@
+package org.tallystick.consensus;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** Starts a view that has been entered: its leader finds the base to build on, and each follower fetches that base. */
+final class ViewStarts {
+    private static final long QUERY_INTERVAL_MICROS = 250_000;
+    private static final long ECHO_WAIT_MICROS = 200_000;
+    private static final long GIVE_UP_MICROS = 30_000_000;
+
+    private final Context context;
+    private final Settlement settlement;
+    private final Set<Partition> waiting = new LinkedHashSet<>();
+    private final List<NewView> toBroadcast = new ArrayList<>();
+
+    ViewStarts(Context context, Settlement settlement) {
+        this.context = context;
+        this.settlement = settlement;
+    }
+
+    boolean wantsReport(Partition partition, Statement.Report report) {
+        return report.view() >= partition.view()
+                && (partition.hasForgotten || partition.leaderOf(report.view()) == context.self());
+    }
+
+    void onReport(Partition partition, Signed<Statement.Report> report) {
+        partition
+                .ballots()
+                .reports
+                .merge(
+                        report.signer(),
+                        report,
+                        (old, fresh) ->
+                                old.statement().view() > fresh.statement().view() ? old : fresh);
+        partition.markChanged();
+    }
+
+    /** The inspector has checked it. Its quorum of reports is reason enough to enter the view. */
+    void onNewView(Partition partition, NewView start) {
+        if (start.view() > partition.view()) {
+            partition.enter(start.view());
+        }
+        if (start.view() == partition.view() && !partition.isStarted()) {
+            partition.ballots().start = start;
+            partition.markChanged();
+        }
+    }
+
+    void onViewQuery(int member, Partition partition) {
+        NewView start = partition.leader() == context.self() ? partition.ballots().start : null;
+        if (start != null) {
+            context.effects.send(member, new NewViews(List.of(start)));
+        }
+    }
+
+    void onLockQuery(int member, Partition partition, long askerHeight) {
+        Lock lock = partition.lock();
+        List<Batch> path = partition.chain.pathTo(lock.leaf());
+        if (lock.proof() != null && path != null) {
+            List<Batch> missing =
+                    path.stream().filter(batch -> batch.height() > askerHeight).toList();
+            context.effects.send(member, new LockChain(lock.proof().get(), missing));
+        }
+    }
+
+    /** If the batches do not reach this replica's chain, it is behind. Catch-up mends that, and it asks again. */
+    void onLockChain(Partition partition, LockChain chain) {
+        if (!partition.isStarted()) {
+            settlement.adopt(partition, chain.proof(), chain.batches());
+        }
+    }
+
+    void advance(Partition partition) {
+        if (partition.isStarted()) {
+            return;
+        }
+        NewView start = partition.ballots().start;
+        if (start != null) {
+            follow(partition, start);
+        } else if (partition.leader() == context.self() && partition.maySpeak()) {
+            lead(partition);
+        }
+    }
+
+    private void follow(Partition partition, NewView start) {
+        if (partition.startFrom(start.base())) {
+            partition.ballots().start = null;
+        } else {
+            queryLocks(partition, List.of(partition.leader()));
+        }
+    }
+
+    /**
+     * The base is the leader's own lock, raised until a quorum of reports does not outrank it. A report counts only once
+     * the leader holds its proof and batches, so a liar cannot wedge the view with a lock that nobody can supply.
+     */
+    private void lead(Partition partition) {
+        Lock lock = partition.lock();
+        var covered = new ArrayList<Signed<Statement.Report>>();
+        var higher = new ArrayList<Integer>();
+        for (Signed<Statement.Report> report : partition.ballots().reportsFor(partition.view())) {
+            if (report.statement().lock().outranks(lock.leaf())) {
+                higher.add(report.signer());
+            } else {
+                covered.add(report);
+            }
+        }
+        if (!higher.isEmpty()) {
+            queryLocks(partition, higher);
+        }
+        if (covered.size() < context.seat.quorum() || awaitsEchoes(partition, covered)) {
+            return;
+        }
+        boolean isVouchedFor = covered.stream()
+                        .filter(report -> report.statement().lock().equals(lock.leaf()))
+                        .count()
+                > context.seat.maxFaulty();
+        QuorumProof proof =
+                isVouchedFor || lock.proof() == null ? null : lock.proof().get();
+        if ((isVouchedFor || proof != null) && partition.startFrom(lock.leaf())) {
+            var start = new NewView(partition.view(), lock.leaf(), proof, covered);
+            partition.ballots().start = start;
+            partition.mayPropose = true;
+            toBroadcast.add(start);
+        }
+    }
+
+    /** A rejoining member needs the locks in a quorum of echoing reports settled, so the base had better cover them. */
+    private boolean awaitsEchoes(Partition partition, List<Signed<Statement.Report>> reports) {
+        long echoing = reports.stream()
+                .filter(report -> !report.statement().echoes().isEmpty())
+                .count();
+        if (echoing > context.seat.maxFaulty()
+                && echoing < context.seat.quorum()
+                && context.since(partition.timers.viewEnteredAt) < ECHO_WAIT_MICROS) {
+            waiting.add(partition);
+            return true;
+        }
+        return false;
+    }
+
+    private void queryLocks(Partition partition, List<Integer> members) {
+        if (context.since(partition.timers.viewEnteredAt) < GIVE_UP_MICROS) {
+            waiting.add(partition);
+        }
+        if (context.since(partition.ballots().queriedAt) >= QUERY_INTERVAL_MICROS) {
+            partition.ballots().queriedAt = context.now;
+            var query = new LockQuery(new Height(partition.id, partition.certifiedHeight()));
+            members.stream()
+                    .filter(member -> member != context.self())
+                    .forEach(member -> context.effects.send(member, query));
+        }
+    }
+
+    /** A proposal that has waited a while for its view means that the view's start was missed. */
+    void askForMissedStarts(Round round) {
+        if (round.hasAskedForViews
+                || round.proposer == context.self()
+                || context.since(round.arrivedAt) < QUERY_INTERVAL_MICROS) {
+            return;
+        }
+        round.hasAskedForViews = true;
+        round.forEachOpenSlot(slot -> {
+            Partition partition = slot.partition;
+            if (partition != null && slot.leaf.view() >= partition.view() + (partition.isStarted() ? 1 : 0)) {
+                context.effects.send(round.proposer, new ViewQuery(partition.id));
+            }
+        });
+    }
+
+    void tick() {
+        waiting.forEach(Partition::markChanged);
+        waiting.clear();
+    }
+
+    void broadcastStarts() {
+        for (int from = 0; from < toBroadcast.size(); from += NewViews.MAX_VIEWS) {
+            int to = Math.min(from + NewViews.MAX_VIEWS, toBroadcast.size());
+            context.effects.broadcast(new NewViews(List.copyOf(toBroadcast.subList(from, to))));
+        }
+        toBroadcast.clear();
+    }
+}

@@ -1,0 +1,2 @@
+/** Reading and writing bytes, with every bound checked. */
+package org.tallystick.ledger.codec;
