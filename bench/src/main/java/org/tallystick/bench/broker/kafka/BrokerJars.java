@@ -1,0 +1,43 @@
+package org.tallystick.bench.broker.kafka;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+
+/** Finds the broker's jars, which Maven downloads once and keeps in its local repository. */
+final class BrokerJars {
+    private BrokerJars() {}
+
+    /** Kafka's own jars and {@link BrokerMain}: none of the runner's libraries, whose versions differ. */
+    static String classpath(Path scratch) throws IOException, InterruptedException {
+        Path pom = scratch.resolve("broker-jars.xml");
+        Path classpath = scratch.resolve("broker-jars.txt").toAbsolutePath();
+        try (InputStream in = Objects.requireNonNull(BrokerJars.class.getResourceAsStream("broker-jars.xml"))) {
+            Files.copy(in, pom, StandardCopyOption.REPLACE_EXISTING);
+        }
+        Process maven = new ProcessBuilder(
+                        "mvn", "-q", "-B", "-f", pom.toString(), "dependency:build-classpath", "-Dmdep.outputFile=" + classpath)
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(maven.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (maven.waitFor() != 0) {
+            throw new IOException("Maven could not fetch the Kafka broker, so nothing was started. The first use of a"
+                    + " Kafka target needs to reach Maven Central. Maven said:\n" + output);
+        }
+        return Files.readString(classpath).strip() + File.pathSeparator + locationOf(BrokerMain.class);
+    }
+
+    private static Path locationOf(Class<?> type) throws IOException {
+        try {
+            return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+        } catch (URISyntaxException e) {
+            throw new IOException("Cannot tell where " + type.getName() + " was loaded from", e);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.tallystick.bench.broker.kafka;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.workload.StreamSpec;
+import org.tallystick.bench.workload.Workload;
+
+/** The best settings known for Kafka under a workload. Whatever is not named here has Kafka's default. */
+record KafkaSettings(Workload workload, boolean syncs) {
+    private static final int KIB = 1024;
+    private static final int MIB = 1024 * KIB;
+    /** A 1 MiB value does not fit Kafka's default limits. */
+    private static final int MAX_BATCH_BYTES = 2 * MIB;
+
+    /** Thousands of partitions call for other settings than dozens do. */
+    private boolean isWide() {
+        return workload.streams().stream().mapToLong(StreamSpec::partitionCount).sum() > 1_000;
+    }
+
+    List<String> jvmOptions() {
+        return List.of("-Xms4g", "-Xmx4g", isWide() ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
+    }
+
+    Properties broker(KafkaCluster cluster, int member, Path data) {
+        var settings = new TreeMap<String, Object>();
+        settings.put("process.roles", "broker,controller");
+        settings.put("node.id", member);
+        settings.put(
+                "controller.quorum.voters",
+                IntStream.range(0, Workload.MEMBERS)
+                        .mapToObj(voter -> voter + "@" + cluster.controllers().get(voter))
+                        .collect(Collectors.joining(",")));
+        settings.put(
+                "listeners",
+                "PLAINTEXT://" + cluster.brokers().get(member) + ",CONTROLLER://" + cluster.controllers().get(member));
+        settings.put("controller.listener.names", "CONTROLLER");
+        settings.put("log.dirs", data.toAbsolutePath());
+        settings.put("auto.create.topics.enable", false);
+        settings.put("min.insync.replicas", 5);
+        settings.put("message.max.bytes", MAX_BATCH_BYTES);
+        settings.put("replica.fetch.max.bytes", MAX_BATCH_BYTES);
+        settings.put("log.index.size.max.bytes", MIB);
+        settings.put("num.replica.fetchers", isWide() ? 8 : 2);
+        settings.put("socket.listen.backlog.size", 4096);
+        if (syncs) {
+            settings.put("log.flush.interval.messages", 1);
+            settings.put("num.io.threads", 32);
+        }
+        if (!workload.faults().isEmpty()) {
+            // With the defaults, a frozen broker stalls every partition for 9 s. These would only add risk without faults.
+            settings.put("broker.session.timeout.ms", 3_000);
+            settings.put("broker.heartbeat.interval.ms", 500);
+        }
+        var properties = new Properties();
+        settings.forEach((name, value) -> properties.setProperty(name, value.toString()));
+        return properties;
+    }
+
+    static Map<String, Object> producer(KafkaCluster cluster, Clients.Identity who, int partitions, int bufferBytes) {
+        Map<String, Object> settings = client(cluster, who);
+        int memory = Math.max(bufferBytes, MAX_BATCH_BYTES);
+        settings.put("key.serializer", ByteArraySerializer.class);
+        settings.put("value.serializer", ByteArraySerializer.class);
+        settings.put("acks", "all");
+        settings.put("enable.idempotence", true);
+        settings.put("linger.ms", 5);
+        settings.put("max.in.flight.requests.per.connection", 1);
+        settings.put("max.request.size", MAX_BATCH_BYTES);
+        settings.put("buffer.memory", memory);
+        // Kafka sets a whole batch aside for a single message, so there must be room for several per partition.
+        settings.put("batch.size", Math.clamp(memory / (8L * partitions), 4 * KIB, 128 * KIB));
+        // The runner's rules: never block, and retry what was accepted until it is acknowledged.
+        settings.put("max.block.ms", 0);
+        settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
+        settings.put("metadata.max.idle.ms", Integer.MAX_VALUE);
+        return settings;
+    }
+
+    static Map<String, Object> consumer(KafkaCluster cluster, Clients.Identity who) {
+        Map<String, Object> settings = client(cluster, who);
+        settings.put("key.deserializer", ByteArrayDeserializer.class);
+        settings.put("value.deserializer", ByteArrayDeserializer.class);
+        settings.put("enable.auto.commit", false);
+        settings.put("auto.offset.reset", "earliest");
+        settings.put("max.poll.records", 5_000);
+        return settings;
+    }
+
+    private static Map<String, Object> client(KafkaCluster cluster, Clients.Identity who) {
+        var settings = new HashMap<String, Object>();
+        settings.put("bootstrap.servers", cluster.bootstrap());
+        settings.put("client.id", who.name());
+        settings.put("metric.reporters", "");
+        settings.put("enable.metrics.push", false);
+        // By default a client waits 30 s for a frozen leader before it looks for another.
+        settings.put("request.timeout.ms", 10_000);
+        return settings;
+    }
+}

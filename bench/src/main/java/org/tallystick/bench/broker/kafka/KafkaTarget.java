@@ -1,0 +1,68 @@
+package org.tallystick.bench.broker.kafka;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.workload.Workload;
+
+/** Seven KRaft brokers, each with a replica of every partition. */
+public final class KafkaTarget implements Target {
+    private static final int FIXED_BROKER_PORT = 19092;
+    private static final int FIXED_CONTROLLER_PORT = 19192;
+
+    private final boolean syncs;
+
+    /** @param syncs whether a broker syncs each append before it counts, as Tallystick does */
+    public KafkaTarget(boolean syncs) {
+        this.syncs = syncs;
+    }
+
+    @Override
+    public void prepare(Path folder, Workload workload, List<String> hosts) throws IOException {
+        KafkaLimits.requireSupported(workload);
+        KafkaLimits.ofThisMachine(hosts.isEmpty()).requireRoomFor(workload);
+        var brokers = new ArrayList<String>();
+        var controllers = new ArrayList<String>();
+        List<Integer> ports = hosts.isEmpty() ? freePorts(2 * Workload.MEMBERS) : List.of();
+        for (int member = 0; member < Workload.MEMBERS; member++) {
+            String host = hosts.isEmpty() ? "127.0.0.1" : hosts.get(member);
+            brokers.add(host + ":" + (hosts.isEmpty() ? ports.get(2 * member) : FIXED_BROKER_PORT + member));
+            controllers.add(host + ":" + (hosts.isEmpty() ? ports.get(2 * member + 1) : FIXED_CONTROLLER_PORT + member));
+        }
+        Files.createDirectories(folder);
+        new KafkaCluster(Uuid.randomUuid().toString(), brokers, controllers).write(folder);
+    }
+
+    @Override
+    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+            throws IOException, InterruptedException {
+        KafkaCluster cluster = KafkaCluster.read(folder);
+        return KafkaNodes.start(cluster, new KafkaSettings(workload, syncs), members, data, logs);
+    }
+
+    @Override
+    public Clients openClients(Path folder, Clients.Options options) throws IOException {
+        return new KafkaClients(KafkaCluster.read(folder), options);
+    }
+
+    private static List<Integer> freePorts(int count) throws IOException {
+        var sockets = new ArrayList<ServerSocket>();
+        try {
+            while (sockets.size() < count) {
+                sockets.add(new ServerSocket(0));
+            }
+            return sockets.stream().map(ServerSocket::getLocalPort).toList();
+        } finally {
+            for (ServerSocket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+}
