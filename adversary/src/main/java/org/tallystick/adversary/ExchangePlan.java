@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * What to start.
  *
- * @param folder where keys, data and logs go; it must be empty or missing
+ * @param folder where keys, data and logs go; it may hold an exchange already
  * @param faults those that may be applied. With none that needs a way into the process, and no delays, every member runs
  *     the shipped node.
  * @param rttMillis empty, or one number per member: the round trip between two sites is the mean of their numbers

@@ -46,6 +46,16 @@ public final class Switchboard {
         return BitSet.valueOf(new long[] {get(fault, MEMBERS)});
     }
 
+    /** Whether a message to or from this peer is lost to a split in the network. If so, it is counted. */
+    public boolean losesMessageWith(int peer) {
+        long side = get(Fault.ISOLATE, MEMBERS);
+        boolean isLost = side != 0 && (side & 1L << peer) == 0;
+        if (isLost) {
+            fire(Fault.ISOLATE, 1);
+        }
+        return isLost;
+    }
+
     /** Zero while the fault is off. */
     public long millis(Fault fault) {
         return isOn(fault) ? get(fault, MILLIS) : 0;

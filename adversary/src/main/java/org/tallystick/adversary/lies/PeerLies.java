@@ -45,12 +45,17 @@ public final class PeerLies {
         return message;
     }
 
+    /** Learns from a message that the node sends. */
+    public void overhear(PeerMessage message) {
+        if (message instanceof Envelope || liar.switches().isOn(Fault.SPAM)) {
+            spammer.overhear(message);
+        }
+    }
+
     /** What {@code peer} is sent in place of the node's message; null for nothing. */
     public @Nullable PeerMessage onSend(int peer, PeerMessage message) {
         Switchboard switches = liar.switches();
-        if (message instanceof Envelope || switches.isOn(Fault.SPAM)) {
-            spammer.overhear(message);
-        }
+        overhear(message);
         return switch (message) {
             case Proposal proposal when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, proposal);
             case Envelope envelope when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, envelope);

@@ -1,99 +1,98 @@
 package org.tallystick.adversary.machine;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One member's process, through pauses and crashes that may overlap. It runs while no outage is open, and is frozen
  * while any pause is. Thread-safe.
  */
-public final class MemberProcess implements AutoCloseable {
-    public interface Starter {
-        Process start() throws IOException;
+public final class MemberProcess {
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+
+    /** The process itself. All but {@link #start} do nothing while there is none. */
+    public interface Controls {
+        void start();
+
+        /** SIGKILL. Returns once it is gone. */
+        void kill();
+
+        void pause();
+
+        void resume();
+
+        Optional<Process> process();
     }
 
-    private final Starter starter;
-    private volatile @Nullable Process process;
-    private @Nullable Freeze freeze;
+    private final Controls controls;
     private int pauses;
     private int outages;
     private boolean isClosed;
-    private volatile @Nullable Integer unexpectedStatus;
 
-    public MemberProcess(Starter starter) throws IOException {
-        this.starter = starter;
-        this.process = starter.start();
+    public MemberProcess(Controls controls) {
+        this.controls = controls;
     }
 
-    public OptionalLong pid() {
-        Process running = process;
-        return running != null && running.isAlive() ? OptionalLong.of(running.pid()) : OptionalLong.empty();
-    }
-
-    /** The exit status, if a process of this member has ever ended without being killed here. */
-    public synchronized Optional<Integer> unexpectedExit() {
-        if (process != null && !process.isAlive()) {
-            unexpectedStatus = process.exitValue();
-        }
-        return Optional.ofNullable(unexpectedStatus);
-    }
-
-    public synchronized boolean isFrozen() throws IOException {
-        return freeze != null && freeze.holds();
-    }
-
-    public synchronized void beginPause() throws IOException {
+    /** Returns true once the kernel shows the process as stopped, and false if there is no process to stop. */
+    public synchronized boolean beginPause() {
         pauses++;
-        applyPauses();
+        controls.pause();
+        Instant deadline = Instant.now().plus(STOP_PATIENCE);
+        while (controls.process().isPresent() && Instant.now().isBefore(deadline)) {
+            if (controls.process().filter(process -> isStopped(process.pid())).isPresent()) {
+                return true;
+            }
+            LockSupport.parkNanos(200_000);
+        }
+        return false;
     }
 
-    public synchronized void endPause() throws IOException {
-        pauses--;
-        applyPauses();
+    public synchronized void endPause() {
+        if (--pauses == 0) {
+            controls.resume();
+        }
     }
 
-    /** Sends SIGKILL and waits for the death. Returns false if the member was down already. */
-    public synchronized boolean beginOutage() throws IOException {
+    /** Kills the process. Returns false if the member was down already. */
+    public synchronized boolean beginOutage() {
         outages++;
-        return kill();
+        boolean wasRunning = controls.process().isPresent();
+        controls.kill();
+        return wasRunning;
     }
 
     /** Starts the member again, unless another outage is still open. */
-    public synchronized void endOutage() throws IOException {
+    public synchronized void endOutage() {
         if (--outages == 0 && !isClosed) {
-            process = starter.start();
-            applyPauses();
-        }
-    }
-
-    @Override
-    public synchronized void close() throws IOException {
-        isClosed = true;
-        kill();
-    }
-
-    private boolean kill() throws IOException {
-        unexpectedExit();
-        Process victim = process;
-        process = null;
-        boolean wasAlive = victim != null && victim.isAlive();
-        if (victim != null) {
-            victim.destroyForcibly().onExit().join();
-        }
-        applyPauses();
-        return wasAlive;
-    }
-
-    private void applyPauses() throws IOException {
-        if (pauses > 0 && process != null) {
-            if (freeze == null) {
-                freeze = Freeze.of(process.toHandle());
+            controls.start();
+            if (pauses > 0) {
+                controls.pause();
             }
-        } else if (freeze != null) {
-            freeze.close();
-            freeze = null;
+        }
+    }
+
+    /** Kills the process for good. */
+    public synchronized void close() {
+        isClosed = true;
+        controls.kill();
+    }
+
+    /** Whether the kernel shows the process as stopped by a signal. */
+    public static boolean isStopped(long pid) {
+        try {
+            if (Files.isDirectory(Path.of("/proc/self"))) {
+                String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+                return stat.charAt(stat.lastIndexOf(')') + 2) == 'T';
+            }
+            Process ps = new ProcessBuilder("ps", "-o", "state=", "-p", Long.toString(pid)).start();
+            return ps.getInputStream().read() == 'T';
+        } catch (IOException gone) {
+            return false;
         }
     }
 }

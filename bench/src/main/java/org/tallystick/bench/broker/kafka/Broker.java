@@ -1,64 +1,81 @@
 package org.tallystick.bench.broker.kafka;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.machine.MemberProcess;
 import org.tallystick.bench.broker.Nodes;
+import org.tallystick.node.local.TiedProcess;
 
-/** One member's broker, and its counters across restarts. */
-final class Broker {
-    final MemberProcess process;
+/** One member's broker, through all its restarts. Thread-safe. */
+final class Broker implements MemberProcess.Controls {
+    final MemberProcess faults = new MemberProcess(this);
     final Path log;
     private final List<String> command;
-    private final AtomicLong bytesSent = new AtomicLong();
-    private final AtomicLong leadershipsGained = new AtomicLong();
-    private volatile boolean isRunning;
+    private final Path countersFile;
+    private volatile @Nullable TiedProcess running;
+    private volatile @Nullable Integer unexpectedStatus;
 
-    Broker(List<String> command, Path log) throws IOException {
+    Broker(List<String> command, Path log, Path countersFile) {
         this.command = command;
         this.log = log;
-        this.process = new MemberProcess(this::start);
+        this.countersFile = countersFile;
     }
 
     boolean isRunning() {
-        return isRunning;
+        return BrokerCounters.read(countersFile).isServing();
     }
 
-    /** Kafka counts no leader changes, so these are the rises in the number of partitions that this broker leads. */
     Nodes.Counters counters() {
-        return new Nodes.Counters(bytesSent.get(), leadershipsGained.get());
+        BrokerCounters counters = BrokerCounters.read(countersFile);
+        return new Nodes.Counters(counters.bytesSent(), counters.leadershipsGained());
     }
 
-    private Process start() throws IOException {
-        Process started = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()))
-                .start();
-        Thread.ofPlatform().daemon().name("kafka-counters").start(() -> follow(started));
-        return started;
-    }
-
-    private void follow(Process started) {
-        long sentBefore = 0;
-        long ledBefore = 0;
-        try (BufferedReader lines = started.inputReader(StandardCharsets.UTF_8)) {
-            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                if (line.matches("\\d+ \\d+ \\d+")) {
-                    long[] sample = Arrays.stream(line.split(" ")).mapToLong(Long::parseLong).toArray();
-                    isRunning = sample[0] == BrokerMain.RUNNING;
-                    bytesSent.addAndGet(Math.max(0, sample[1] - sentBefore));
-                    leadershipsGained.addAndGet(Math.max(0, sample[2] - ledBefore));
-                    sentBefore = sample[1];
-                    ledBefore = sample[2];
-                }
-            }
-        } catch (IOException killed) {
-            // Killing a process closes its pipe.
+    /** The exit status, if it has ever ended without being killed here. */
+    synchronized Optional<Integer> unexpectedExit() {
+        TiedProcess last = running;
+        if (last != null && !last.process().isAlive()) {
+            unexpectedStatus = last.process().exitValue();
         }
-        isRunning = false;
+        return Optional.ofNullable(unexpectedStatus);
+    }
+
+    @Override
+    public void start() {
+        try {
+            running = TiedProcess.start(command, log);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start a Kafka broker", e);
+        }
+    }
+
+    @Override
+    public void kill() {
+        release().ifPresent(TiedProcess::kill);
+    }
+
+    private synchronized Optional<TiedProcess> release() {
+        unexpectedExit();
+        Optional<TiedProcess> released = Optional.ofNullable(running);
+        running = null;
+        return released;
+    }
+
+    @Override
+    public void pause() {
+        Optional.ofNullable(running).ifPresent(TiedProcess::pause);
+    }
+
+    @Override
+    public void resume() {
+        Optional.ofNullable(running).ifPresent(TiedProcess::resume);
+    }
+
+    @Override
+    public Optional<Process> process() {
+        return Optional.ofNullable(running).map(TiedProcess::process).filter(Process::isAlive);
     }
 }

@@ -3,42 +3,48 @@ package org.tallystick.bench.broker.kafka;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.nio.file.Path;
 import javax.management.JMException;
 import javax.management.ObjectName;
-import org.tallystick.bench.workload.Value;
 
 /**
- * A Kafka broker that formats its folder if need be, prints its counters twice a second, and ends when its input does,
- * which is when the runner has gone. Kafka is called by reflection because its broker is not on our build's class path.
+ * A Kafka broker that formats its folder if need be, and writes its counters twice a second. Kafka is called by
+ * reflection, because its broker is not on our build's class path.
  */
 public final class BrokerMain {
     /** The value of Kafka's BrokerState metric once it serves clients. */
-    static final long RUNNING = 3;
+    private static final long RUNNING = 3;
 
     private BrokerMain() {}
 
-    /** Takes the settings file and the cluster's ID. */
+    /** Takes the settings file, the cluster's ID and the file for the counters. */
     public static void main(String[] args) throws ReflectiveOperationException {
-        PrintStream counters = System.out;
-        System.setOut(System.err);
-        Thread.ofPlatform().daemon().start(BrokerMain::haltWithParent);
-        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
-                .scheduleAtFixedRate(() -> counters.println(sample()), 0, 500, TimeUnit.MILLISECONDS);
+        Thread.ofPlatform().daemon().start(() -> report(Path.of(args[2])));
         String[] format = {"format", "--ignore-formatted", "--config", args[0], "--cluster-id=" + args[1]};
         Class.forName("kafka.tools.StorageTool")
                 .getMethod("execute", String[].class, PrintStream.class)
-                .invoke(null, format, System.err);
+                .invoke(null, format, System.out);
         Class.forName("kafka.Kafka").getMethod("main", String[].class).invoke(null, (Object) new String[] {args[0]});
     }
 
-    /** The broker's state, the bytes of records that it has sent, and how many partitions it leads. */
-    private static String sample() {
-        long sent = metric("BrokerTopicMetrics,name=BytesOutPerSec", "Count")
-                + metric("BrokerTopicMetrics,name=ReplicationBytesOutPerSec", "Count");
-        return metric("KafkaServer,name=BrokerState", "Value") + " " + sent + " "
-                + metric("ReplicaManager,name=LeaderCount", "Value");
+    private static void report(Path file) {
+        BrokerCounters before = BrokerCounters.read(file);
+        long gained = before.leadershipsGained();
+        long ledBefore = 0;
+        try {
+            while (true) {
+                long led = metric("ReplicaManager,name=LeaderCount", "Value");
+                gained += Math.max(0, led - ledBefore);
+                ledBefore = led;
+                long sent = before.bytesSent()
+                        + metric("BrokerTopicMetrics,name=BytesOutPerSec", "Count")
+                        + metric("BrokerTopicMetrics,name=ReplicationBytesOutPerSec", "Count");
+                new BrokerCounters(metric("KafkaServer,name=BrokerState", "Value") == RUNNING, sent, gained).write(file);
+                Thread.sleep(500);
+            }
+        } catch (IOException | InterruptedException e) {
+            System.err.println("This broker's counters will stand still from now on: " + e);
+        }
     }
 
     private static long metric(String name, String attribute) {
@@ -48,14 +54,5 @@ public final class BrokerMain {
         } catch (JMException | RuntimeException notRegisteredYet) {
             return 0;
         }
-    }
-
-    private static void haltWithParent() {
-        try {
-            System.in.readAllBytes();
-        } catch (IOException e) {
-            System.err.println("Lost the runner: " + e);
-        }
-        Runtime.getRuntime().halt(0);
     }
 }

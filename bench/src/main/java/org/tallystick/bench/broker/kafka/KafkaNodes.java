@@ -58,8 +58,12 @@ final class KafkaNodes implements Nodes {
                 command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
                 command.addAll(settings.jvmOptions());
                 command.addAll(List.of("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));
-                command.addAll(List.of("-cp", classpath, BrokerMain.class.getName(), file.toString(), cluster.id()));
-                nodes.brokers.put(member, new Broker(command, logs.resolve("kafka-" + member + ".log")));
+                Path counters = data.resolve("kafka-" + member + ".counters");
+                command.addAll(List.of("-cp", classpath, BrokerMain.class.getName()));
+                command.addAll(List.of(file.toString(), cluster.id(), counters.toString()));
+                var broker = new Broker(command, logs.resolve("kafka-" + member + ".log"), counters);
+                nodes.brokers.put(member, broker);
+                broker.start();
             }
         } catch (IOException | RuntimeException e) {
             nodes.close();
@@ -83,21 +87,15 @@ final class KafkaNodes implements Nodes {
     }
 
     @Override
-    public void begin(FaultSpec fault) throws IOException {
+    public void begin(FaultSpec fault) {
         for (MemberProcess process : processesOf(fault)) {
-            boolean tookEffect;
-            if (fault.action() == FaultSpec.Action.PAUSE) {
-                process.beginPause();
-                tookEffect = process.isFrozen();
-            } else {
-                tookEffect = process.beginOutage();
-            }
+            boolean tookEffect = fault.action() == FaultSpec.Action.PAUSE ? process.beginPause() : process.beginOutage();
             fired.merge(fault.index(), tookEffect ? 1L : 0L, Long::sum);
         }
     }
 
     @Override
-    public void end(FaultSpec fault) throws IOException {
+    public void end(FaultSpec fault) {
         for (MemberProcess process : processesOf(fault)) {
             if (fault.action() == FaultSpec.Action.PAUSE) {
                 process.endPause();
@@ -108,7 +106,7 @@ final class KafkaNodes implements Nodes {
     }
 
     private List<MemberProcess> processesOf(FaultSpec fault) {
-        return fault.members().stream().filter(brokers::containsKey).map(member -> broker(member).process).toList();
+        return fault.members().stream().filter(brokers::containsKey).map(member -> broker(member).faults).toList();
     }
 
     @Override
@@ -118,7 +116,7 @@ final class KafkaNodes implements Nodes {
 
     @Override
     public OptionalLong pid(int member) {
-        return broker(member).process.pid();
+        return broker(member).process().stream().mapToLong(Process::pid).findAny();
     }
 
     @Override
@@ -162,7 +160,7 @@ final class KafkaNodes implements Nodes {
     @Override
     public Optional<String> unexpectedExit() {
         return brokers.values().stream()
-                .flatMap(broker -> broker.process
+                .flatMap(broker -> broker
                         .unexpectedExit()
                         .map(status -> "A Kafka broker ended by itself with status " + status + ". See " + broker.log + ".")
                         .stream())
@@ -174,13 +172,7 @@ final class KafkaNodes implements Nodes {
         if (admin != null) {
             admin.close(Duration.ZERO);
         }
-        try {
-            for (Broker broker : brokers.values()) {
-                broker.process.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        brokers.values().forEach(broker -> broker.faults.close());
     }
 
     private Broker broker(int member) {

@@ -1,7 +1,7 @@
 package org.tallystick.bench.broker.kafka;
 
 import java.io.IOException;
-import java.net.ServerSocket;
+import org.tallystick.node.local.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,11 +30,9 @@ public final class KafkaTarget implements Target {
         KafkaLimits.ofThisMachine(hosts.isEmpty()).requireRoomFor(workload);
         var brokers = new ArrayList<String>();
         var controllers = new ArrayList<String>();
-        List<Integer> ports = hosts.isEmpty() ? freePorts(2 * Workload.MEMBERS) : List.of();
         for (int member = 0; member < Workload.MEMBERS; member++) {
-            String host = hosts.isEmpty() ? "127.0.0.1" : hosts.get(member);
-            brokers.add(host + ":" + (hosts.isEmpty() ? ports.get(2 * member) : FIXED_BROKER_PORT + member));
-            controllers.add(host + ":" + (hosts.isEmpty() ? ports.get(2 * member + 1) : FIXED_CONTROLLER_PORT + member));
+            brokers.add(addressOf(member, hosts, FIXED_BROKER_PORT));
+            controllers.add(addressOf(member, hosts, FIXED_CONTROLLER_PORT));
         }
         Files.createDirectories(folder);
         new KafkaCluster(Uuid.randomUuid().toString(), brokers, controllers).write(folder);
@@ -52,17 +50,7 @@ public final class KafkaTarget implements Target {
         return new KafkaClients(KafkaCluster.read(folder), options);
     }
 
-    private static List<Integer> freePorts(int count) throws IOException {
-        var sockets = new ArrayList<ServerSocket>();
-        try {
-            while (sockets.size() < count) {
-                sockets.add(new ServerSocket(0));
-            }
-            return sockets.stream().map(ServerSocket::getLocalPort).toList();
-        } finally {
-            for (ServerSocket socket : sockets) {
-                socket.close();
-            }
-        }
+    private static String addressOf(int member, List<String> hosts, int firstPort) {
+        return hosts.isEmpty() ? FreePorts.next().toString() : hosts.get(member) + ":" + (firstPort + member);
     }
 }

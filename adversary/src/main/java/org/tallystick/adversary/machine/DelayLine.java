@@ -1,0 +1,69 @@
+package org.tallystick.adversary.machine;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Runs tasks late, but in the order given, like a long cable. Thread-safe. */
+public final class DelayLine {
+    /** Far more than a sender's window allows. A cable that is full loses what is added. */
+    private static final int MAX_WAITING = 200_000;
+
+    private record Waiting(long dueNanos, Runnable task) {}
+
+    private final ScheduledExecutorService timer;
+    private final long opensNanos;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(2);
+
+    /** @param setupNanos how long from now until the line starts to carry anything */
+    public DelayLine(ScheduledExecutorService timer, long setupNanos) {
+        this.timer = timer;
+        this.opensNanos = System.nanoTime() + setupNanos;
+    }
+
+    /** With no delay and nothing to wait behind, the task runs within this call. */
+    public void run(long delayNanos, Runnable task) {
+        synchronized (this) {
+            if (delayNanos > 0 || !waiting.isEmpty()) {
+                long now = System.nanoTime();
+                long wait = Math.max(0, opensNanos - now) + delayNanos;
+                if (waiting.isEmpty()) {
+                    timer.schedule(this::runDue, wait, TimeUnit.NANOSECONDS);
+                }
+                if (waiting.size() < MAX_WAITING) {
+                    waiting.add(new Waiting(now + wait, task));
+                }
+                return;
+            }
+        }
+        task.run();
+    }
+
+    public synchronized boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    private void runDue() {
+        Waiting next;
+        synchronized (this) {
+            next = waiting.getFirst();
+        }
+        while (next.dueNanos() - System.nanoTime() <= 0) {
+            try {
+                next.task().run();
+            } catch (RuntimeException e) {
+                // The timer would swallow it, and the line would stop without a word.
+                Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+            }
+            // It leaves the queue only now, so that no task can overtake it while it runs.
+            synchronized (this) {
+                waiting.removeFirst();
+                if (waiting.isEmpty()) {
+                    return;
+                }
+                next = waiting.getFirst();
+            }
+        }
+        timer.schedule(this::runDue, next.dueNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+}

@@ -1,0 +1,53 @@
+package org.tallystick.adversary.node;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.tallystick.adversary.lies.ClientLies;
+import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.machine.DelayLine;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One client's connection, with the lies and the distance. A client sits at the site of the member that issued its credential. */
+final class FaultyClientLink {
+    /** TCP, TLS and the greeting each take a round trip, which the real ones on this machine did not. */
+    private static final int SETUP_TRIPS = 6;
+
+    private final Consumer<ToClient> network;
+    private final ClientLies lies;
+    private final long oneWayNanos;
+    private final DelayLine inbound;
+    private final DelayLine outbound;
+
+    FaultyClientLink(Consumer<ToClient> network, Liar liar, ScheduledExecutorService timer, long oneWayNanos) {
+        this.network = network;
+        this.lies = new ClientLies(liar, this::send);
+        this.oneWayNanos = oneWayNanos;
+        this.inbound = new DelayLine(timer, SETUP_TRIPS * oneWayNanos);
+        this.outbound = new DelayLine(timer, (SETUP_TRIPS - 1) * oneWayNanos);
+    }
+
+    /** Status is asked by whoever runs the test, who is at every site. */
+    void request(ToNode request, Consumer<ToNode> node) {
+        // The node closes a connection on which this is thrown.
+        MalformedException.require(!lies.needsFreshStart(), "this member has stopped lying, and starts afresh");
+        if (request instanceof ToNode.StatusQuery) {
+            node.accept(request);
+        } else if (lies.onRequest(request) instanceof ToNode shown) {
+            inbound.run(oneWayNanos, () -> node.accept(shown));
+        }
+    }
+
+    void answer(ToClient answer) {
+        if (answer instanceof ToClient.Status) {
+            network.accept(answer);
+        } else if (lies.onAnswer(answer) instanceof ToClient told) {
+            send(told);
+        }
+    }
+
+    private void send(ToClient answer) {
+        outbound.run(oneWayNanos, () -> network.accept(answer));
+    }
+}

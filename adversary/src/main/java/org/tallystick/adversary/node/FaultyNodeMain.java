@@ -1,0 +1,52 @@
+package org.tallystick.adversary.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.machine.UnsyncedWrites;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.NodeMain;
+import org.tallystick.node.Wiring;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.transport.config.KeyFile;
+
+/** Runs a node that obeys its {@link Switchboard}. */
+public final class FaultyNodeMain {
+    private FaultyNodeMain() {}
+
+    /** Takes the node's configuration file, the exchange's folder, and then each member's {@code rtt_ms}, if any. */
+    public static void main(String[] args) {
+        ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
+        List<Double> rttMillis = Arrays.stream(args).skip(2).map(Double::valueOf).toList();
+        NodeMain.run(Path.of(args[0]), config -> wiring(config, folder, rttMillis));
+    }
+
+    public static Path switchboardFile(ExchangeFolder folder, int member) {
+        return folder.memberFolder(member).resolve("faults.map");
+    }
+
+    public static Path unsyncedWritesFile(ExchangeFolder folder, int member) {
+        return folder.memberFolder(member).resolve("unsynced.map");
+    }
+
+    private static Wiring wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
+        int member = config.seat().member();
+        List<SigningKey> keys = IntStream.range(0, folder.size())
+                .mapToObj(owner -> KeyFile.read(folder.keyFile(owner)).signing())
+                .toList();
+        try {
+            return new FaultyWiring(
+                    new Liar(config.seat(), keys, new Switchboard(switchboardFile(folder, member))),
+                    new UnsyncedWrites(unsyncedWritesFile(folder, member)),
+                    new Distances(member, rttMillis));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

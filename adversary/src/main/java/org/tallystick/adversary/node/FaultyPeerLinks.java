@@ -1,0 +1,103 @@
+package org.tallystick.adversary.node;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.tallystick.adversary.Fault;
+import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.lies.PeerLies;
+import org.tallystick.adversary.lies.Spammer;
+import org.tallystick.adversary.machine.DelayLine;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.node.peers.PeerSender;
+
+/** The way out to the peers: first the lies, then the delays, then the split in the network. */
+final class FaultyPeerLinks implements PeerSender {
+    /** A volley is ten messages, so each peer gets up to 2,000 a second, with 25,000 demands for a new leader. */
+    private static final Duration BETWEEN_VOLLEYS = Duration.ofMillis(5);
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+
+    private final PeerSender network;
+    private final Switchboard switches;
+    private final PeerLies lies;
+    private final Distances distances;
+    private final List<Integer> peers;
+    /** By member, then by lane: a proposal that is held back must not hold back a heartbeat. */
+    private final DelayLine[][] lines;
+
+    FaultyPeerLinks(PeerSender network, Liar liar, PeerLies lies, Distances distances) {
+        this.network = network;
+        this.switches = liar.switches();
+        this.lies = lies;
+        this.distances = distances;
+        peers = IntStream.range(0, liar.seat().size()).filter(member -> member != liar.member()).boxed().toList();
+        lines = new DelayLine[liar.seat().size()][Lane.values().length];
+        for (int peer : peers) {
+            ScheduledExecutorService timer = FaultyWiring.timer("peer-delay-" + peer);
+            Arrays.setAll(lines[peer], _ -> new DelayLine(timer, 0));
+        }
+    }
+
+    @Override
+    public void send(int peer, PeerMessage message) {
+        if (lies.onSend(peer, message) instanceof PeerMessage told) {
+            carry(peer, told);
+        }
+    }
+
+    @Override
+    public void broadcast(PeerMessage message) {
+        if (isUndisturbed(message.lane())) {
+            // The message is then encoded once for all, as in the shipped node.
+            lies.overhear(message);
+            network.broadcast(message);
+        } else {
+            peers.forEach(peer -> send(peer, message));
+        }
+    }
+
+    private boolean isUndisturbed(Lane lane) {
+        return distances.rttMillis().isEmpty()
+                && !switches.isOn(Fault.ISOLATE)
+                && !switches.isOn(Fault.DRAG)
+                && !switches.isOn(Fault.EQUIVOCATE)
+                && !switches.isOn(Fault.TAMPER)
+                && peers.stream().allMatch(peer -> lines[peer][lane.ordinal()].isEmpty());
+    }
+
+    private void carry(int peer, PeerMessage message) {
+        long delayNanos = distances.oneWayNanos(peer);
+        long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
+        if (dragMillis > 0) {
+            switches.fire(Fault.DRAG, 1);
+            delayNanos += TimeUnit.MILLISECONDS.toNanos(dragMillis);
+        }
+        lines[peer][message.lane().ordinal()].run(delayNanos, () -> {
+            if (!switches.losesMessageWith(peer)) {
+                network.send(peer, message);
+            }
+        });
+    }
+
+    /** Never returns. */
+    void spamWhenAsked(Spammer spammer) {
+        while (true) {
+            boolean isOn = switches.isOn(Fault.SPAM);
+            if (isOn) {
+                for (PeerMessage message : spammer.volley()) {
+                    peers.forEach(peer -> carry(peer, message));
+                    switches.fire(Fault.SPAM, peers.size());
+                }
+            }
+            LockSupport.parkNanos((isOn ? BETWEEN_VOLLEYS : BETWEEN_LOOKS).toNanos());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.tallystick.adversary.node;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.lies.PeerLies;
+import org.tallystick.adversary.lies.Spammer;
+import org.tallystick.adversary.machine.FaultyDisk;
+import org.tallystick.adversary.machine.UnsyncedWrites;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.Wiring;
+import org.tallystick.node.peers.PeerReceiver;
+import org.tallystick.node.peers.PeerSender;
+import org.tallystick.storage.device.Disk;
+
+/** Puts a filter at each of the node's seams. While every switch is off, they pass all on unchanged. */
+final class FaultyWiring implements Wiring {
+    private final Liar liar;
+    private final UnsyncedWrites unsynced;
+    private final Distances distances;
+    private final Spammer spammer;
+    private final PeerLies lies;
+    private final ScheduledExecutorService clientTimer = timer("client-delay");
+    /** A connection's two directions are wired by two calls. The first leaves its filter here for the second. */
+    private final Map<Consumer<ToClient>, FaultyClientLink> halfWired = new ConcurrentHashMap<>();
+
+    FaultyWiring(Liar liar, UnsyncedWrites unsynced, Distances distances) {
+        this.liar = liar;
+        this.unsynced = unsynced;
+        this.distances = distances;
+        this.spammer = new Spammer(liar);
+        this.lies = new PeerLies(liar, spammer);
+    }
+
+    static ScheduledExecutorService timer(String name) {
+        return Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name(name).factory());
+    }
+
+    @Override
+    public Disk disk(Disk real) {
+        return new FaultyDisk(real, unsynced, liar.switches());
+    }
+
+    @Override
+    public PeerSender toPeers(PeerSender network) {
+        var links = new FaultyPeerLinks(network, liar, lies, distances);
+        Thread.ofPlatform().daemon().name("spam").start(() -> links.spamWhenAsked(spammer));
+        return links;
+    }
+
+    @Override
+    public PeerReceiver fromPeers(PeerReceiver node) {
+        return (sender, message) -> {
+            if (!liar.switches().losesMessageWith(sender) && lies.onReceive(message) instanceof PeerMessage shown) {
+                node.receive(sender, shown);
+            }
+        };
+    }
+
+    @Override
+    public Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
+        return linkOf(app, network)::answer;
+    }
+
+    @Override
+    public Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
+        FaultyClientLink link = linkOf(app, network);
+        return request -> link.request(request, node);
+    }
+
+    private FaultyClientLink linkOf(AppId app, Consumer<ToClient> network) {
+        FaultyClientLink link = halfWired.remove(network);
+        if (link == null) {
+            link = new FaultyClientLink(network, liar, clientTimer, distances.oneWayNanos(app.member()));
+            halfWired.put(network, link);
+        }
+        return link;
+    }
+}
