@@ -45,7 +45,8 @@ public final class FaultyExchange implements AutoCloseable {
         if (!ExchangeFolder.exists(plan.folder())) {
             Founding.onLoopback(plan.folder(), plan.members());
         }
-        FaultyExchange exchange = launch(plan, IntStream.range(0, plan.members()).boxed().toList());
+        FaultyExchange exchange =
+                launch(plan, IntStream.range(0, plan.members()).boxed().toList());
         try {
             exchange.awaitCurrent();
             return exchange;
@@ -117,7 +118,8 @@ public final class FaultyExchange implements AutoCloseable {
         }
         var all = new BitSet();
         listed.forEach(member -> all.set(Objects.checkIndex(member, plan.members())));
-        List<FaultyMember> here = all.stream().mapToObj(members::get).filter(Objects::nonNull).toList();
+        List<FaultyMember> here =
+                all.stream().mapToObj(members::get).filter(Objects::nonNull).toList();
         return new Applied(new FaultyMember.Dose(fault, all, millis), here);
     }
 
@@ -192,7 +194,9 @@ public final class FaultyExchange implements AutoCloseable {
         }
 
         private long total() {
-            return members.stream().mapToLong(member -> member.fired(dose.fault())).sum();
+            return members.stream()
+                    .mapToLong(member -> member.fired(dose.fault()))
+                    .sum();
         }
     }
 }

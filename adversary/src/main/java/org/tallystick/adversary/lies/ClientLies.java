@@ -37,7 +37,9 @@ public final class ClientLies {
      * nothing of the hole, so the connection must be closed for the member to be honest again.
      */
     public synchronized boolean needsFreshStart() {
-        return hasWithheld && !liar.switches().isOn(Fault.TAMPER) && !liar.switches().isOn(Fault.STALE);
+        return hasWithheld
+                && !liar.switches().isOn(Fault.TAMPER)
+                && !liar.switches().isOn(Fault.STALE);
     }
 
     /** What the node is shown in place of a client's request; null for nothing. */
@@ -66,7 +68,9 @@ public final class ClientLies {
         } else {
             remember(truth);
         }
-        if (told != null && liar.switches().isOn(Fault.TAMPER) && ThreadLocalRandom.current().nextBoolean()) {
+        if (told != null
+                && liar.switches().isOn(Fault.TAMPER)
+                && ThreadLocalRandom.current().nextBoolean()) {
             told = counted(Fault.TAMPER, told, tampered(told));
         }
         return told;

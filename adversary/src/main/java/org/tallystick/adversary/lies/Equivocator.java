@@ -93,7 +93,8 @@ public final class Equivocator {
                         told.add(new Statement.Vote(phase, story.rival(), LeafSet.ALL));
                     }
                 }
-            } else if (statement instanceof Statement.Report report && audience(System.currentTimeMillis()).get(peer)) {
+            } else if (statement instanceof Statement.Report report
+                    && audience(System.currentTimeMillis()).get(peer)) {
                 // It denies its lock, in the hope that the next leader drops a committed batch.
                 ChainHead genesis = ChainHead.genesis(liar.seat().roster().exchange(), report.partition());
                 told.add(new Statement.Report(
@@ -121,7 +122,8 @@ public final class Equivocator {
         PublisherId first = batch.slices().getFirst().header().publisher();
         List<Integer> order = IntStream.range(0, batch.slices().size())
                 .boxed()
-                .sorted(Comparator.comparing(i -> batch.slices().get(i).header().publisher().equals(first)))
+                .sorted(Comparator.comparing(
+                        i -> batch.slices().get(i).header().publisher().equals(first)))
                 .toList();
         Fork fork = forks.get(batch.partition());
         ChainHead parent = fork != null
@@ -129,7 +131,8 @@ public final class Equivocator {
                         && batch.header().timeMillis() - fork.truth().timeMillis() < PIPELINE_MILLIS
                 ? fork.rival()
                 : Chains.before(batch);
-        Batch rival = Chains.like(batch, parent, 1, order.stream().map(batch.slices()::get).toList());
+        Batch rival = Chains.like(
+                batch, parent, 1, order.stream().map(batch.slices()::get).toList());
         forks.put(batch.partition(), new Fork(batch.head(), rival.head()));
         List<Admission> admissions = entry.admissions().isEmpty()
                 ? List.of()
@@ -140,7 +143,8 @@ public final class Equivocator {
     /** About half of the honest members. With an odd number, the truth and the rival take turns at the larger half. */
     private BitSet audience(long timeMillis) {
         long round = timeMillis / SIDES_LAST_MILLIS;
-        var honest = new ArrayList<>(IntStream.range(0, liar.seat().size()).boxed().toList());
+        var honest =
+                new ArrayList<>(IntStream.range(0, liar.seat().size()).boxed().toList());
         honest.removeAll(liar.accomplices(Fault.EQUIVOCATE));
         Collections.shuffle(honest, new SplittableRandom(round));
         var audience = new BitSet();

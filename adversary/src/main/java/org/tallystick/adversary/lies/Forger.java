@@ -110,14 +110,15 @@ public final class Forger {
     /** A certified batch that follows {@code head}, and holds a slice that nobody has logged. */
     CertifiedRange invent(ChainHead head, Slice slice) {
         Seat seat = liar.seat();
-        Batch batch = Batch.after(
-                head, seat.groupId(), seat.roster().epoch(), System.currentTimeMillis(), 0, List.of(slice));
+        Batch batch =
+                Batch.after(head, seat.groupId(), seat.roster().epoch(), System.currentTimeMillis(), 0, List.of(slice));
         return new CertifiedRange(List.of(batch), certificate(batch.header(), null, any(Cover.values())));
     }
 
     /** An acknowledgement for a slice that is not in the log. */
     public SliceProof inventProof(Slice slice) {
-        ChainHead genesis = ChainHead.genesis(liar.seat().roster().exchange(), slice.header().partition());
+        ChainHead genesis = ChainHead.genesis(
+                liar.seat().roster().exchange(), slice.header().partition());
         return SliceProof.of(invent(genesis, slice), 0, 0);
     }
 
@@ -150,7 +151,8 @@ public final class Forger {
     }
 
     private QuorumProof certificate(BatchHeader header, @Nullable QuorumProof truth, Cover cover) {
-        var leaf = new Leaf(header.partition(), truth == null ? 0 : truth.leaf().view(), header.height(), header.hash());
+        var leaf =
+                new Leaf(header.partition(), truth == null ? 0 : truth.leaf().view(), header.height(), header.hash());
         if (truth != null && cover == Cover.TRUE_CERTIFICATE) {
             return truth;
         }
@@ -162,7 +164,9 @@ public final class Forger {
         List<Integer> liars = liar.accomplices(Fault.TAMPER);
         var votes = new ArrayList<SignedVote>();
         liars.forEach(member -> votes.add(vote(member, member, attestation)));
-        for (int member = 0; cover != Cover.LIARS_ONLY && votes.size() < liar.seat().quorum(); member++) {
+        for (int member = 0;
+                cover != Cover.LIARS_ONLY && votes.size() < liar.seat().quorum();
+                member++) {
             if (cover == Cover.LIARS_REPEATED) {
                 votes.add(votes.get(member));
             } else if (!liars.contains(member)) {

@@ -2,13 +2,13 @@ package org.tallystick.adversary.lies;
 
 import java.util.BitSet;
 import java.util.List;
-import org.tallystick.ledger.log.Submission;
 import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.Switchboard;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.log.Submission;
 
 /**
  * A member that lies, and what it has to lie with.

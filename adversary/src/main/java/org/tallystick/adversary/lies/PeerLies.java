@@ -59,8 +59,10 @@ public final class PeerLies {
         return switch (message) {
             case Proposal proposal when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, proposal);
             case Envelope envelope when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, envelope);
-            case HistoryReply reply when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
-            case LockChain chain when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
+            case HistoryReply reply
+            when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
+            case LockChain chain
+            when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
             default -> message;
         };
     }

@@ -60,7 +60,9 @@ public final class Spammer {
                 views.put(entry.batch().partition(), entry.view());
                 highestPartition = Math.max(highestPartition, entry.batch().partition());
                 if (!entry.admissions().isEmpty() && entry.batch().sizeBytes() < 4 * Limits.KIB) {
-                    sample = new Submission(entry.batch().slices().getFirst(), entry.admissions().getFirst());
+                    sample = new Submission(
+                            entry.batch().slices().getFirst(),
+                            entry.admissions().getFirst());
                 }
             }
         }
@@ -143,6 +145,10 @@ public final class Spammer {
     }
 
     private Leaf noLock(int partition) {
-        return new Leaf(partition, 0, 0, ChainHead.genesis(liar.seat().roster().exchange(), partition).hash());
+        return new Leaf(
+                partition,
+                0,
+                0,
+                ChainHead.genesis(liar.seat().roster().exchange(), partition).hash());
     }
 }

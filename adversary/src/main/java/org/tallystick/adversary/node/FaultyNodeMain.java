@@ -23,7 +23,8 @@ public final class FaultyNodeMain {
     /** Takes the node's configuration file, the exchange's folder, and then each member's {@code rtt_ms}, if any. */
     public static void main(String[] args) {
         ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
-        List<Double> rttMillis = Arrays.stream(args).skip(2).map(Double::valueOf).toList();
+        List<Double> rttMillis =
+                Arrays.stream(args).skip(2).map(Double::valueOf).toList();
         NodeMain.run(Path.of(args[0]), config -> wiring(config, folder, rttMillis));
     }
 

@@ -38,7 +38,10 @@ final class FaultyPeerLinks implements PeerSender {
         this.switches = liar.switches();
         this.lies = lies;
         this.distances = distances;
-        peers = IntStream.range(0, liar.seat().size()).filter(member -> member != liar.member()).boxed().toList();
+        peers = IntStream.range(0, liar.seat().size())
+                .filter(member -> member != liar.member())
+                .boxed()
+                .toList();
         lines = new DelayLine[liar.seat().size()][Lane.values().length];
         for (int peer : peers) {
             ScheduledExecutorService timer = FaultyWiring.timer("peer-delay-" + peer);

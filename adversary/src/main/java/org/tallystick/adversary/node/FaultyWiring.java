@@ -39,7 +39,8 @@ final class FaultyWiring implements Wiring {
     }
 
     static ScheduledExecutorService timer(String name) {
-        return Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name(name).factory());
+        return Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name(name).factory());
     }
 
     @Override

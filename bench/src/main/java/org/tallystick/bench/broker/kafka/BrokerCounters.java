@@ -14,7 +14,8 @@ record BrokerCounters(boolean isServing, long bytesSent, long leadershipsGained)
     static BrokerCounters read(Path file) {
         try {
             String[] words = Files.readString(file).split(" ");
-            return new BrokerCounters(Boolean.parseBoolean(words[0]), Long.parseLong(words[1]), Long.parseLong(words[2]));
+            return new BrokerCounters(
+                    Boolean.parseBoolean(words[0]), Long.parseLong(words[1]), Long.parseLong(words[2]));
         } catch (IOException notWrittenYet) {
             return new BrokerCounters(false, 0, 0);
         }

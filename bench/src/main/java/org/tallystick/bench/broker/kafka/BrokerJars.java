@@ -22,7 +22,13 @@ final class BrokerJars {
             Files.copy(in, pom, StandardCopyOption.REPLACE_EXISTING);
         }
         Process maven = new ProcessBuilder(
-                        "mvn", "-q", "-B", "-f", pom.toString(), "dependency:build-classpath", "-Dmdep.outputFile=" + classpath)
+                        maven(),
+                        "-q",
+                        "-B",
+                        "-f",
+                        pom.toString(),
+                        "dependency:build-classpath",
+                        "-Dmdep.outputFile=" + classpath)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(maven.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -33,9 +39,15 @@ final class BrokerJars {
         return Files.readString(classpath).strip() + File.pathSeparator + locationOf(BrokerMain.class);
     }
 
+    private static String maven() {
+        String home = System.getenv("MAVEN_HOME");
+        return home == null ? "mvn" : Path.of(home, "bin", "mvn").toString();
+    }
+
     private static Path locationOf(Class<?> type) throws IOException {
         try {
-            return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+            return Path.of(
+                    type.getProtectionDomain().getCodeSource().getLocation().toURI());
         } catch (URISyntaxException e) {
             throw new IOException("Cannot tell where " + type.getName() + " was loaded from", e);
         }

@@ -39,7 +39,8 @@ public final class BrokerMain {
                 long sent = before.bytesSent()
                         + metric("BrokerTopicMetrics,name=BytesOutPerSec", "Count")
                         + metric("BrokerTopicMetrics,name=ReplicationBytesOutPerSec", "Count");
-                new BrokerCounters(metric("KafkaServer,name=BrokerState", "Value") == RUNNING, sent, gained).write(file);
+                new BrokerCounters(metric("KafkaServer,name=BrokerState", "Value") == RUNNING, sent, gained)
+                        .write(file);
                 Thread.sleep(500);
             }
         } catch (IOException | InterruptedException e) {

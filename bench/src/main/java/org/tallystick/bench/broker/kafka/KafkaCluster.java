@@ -11,7 +11,10 @@ record KafkaCluster(String id, List<String> brokers, List<String> controllers) {
 
     static KafkaCluster read(Path folder) throws IOException {
         List<String> lines = Files.readAllLines(folder.resolve(FILE));
-        return new KafkaCluster(lines.get(0), List.of(lines.get(1).split(",")), List.of(lines.get(2).split(",")));
+        return new KafkaCluster(
+                lines.get(0),
+                List.of(lines.get(1).split(",")),
+                List.of(lines.get(2).split(",")));
     }
 
     void write(Path folder) throws IOException {

@@ -36,14 +36,17 @@ record KafkaLimits(long openFiles, long clientMemoryBytes) {
             }
         }
         if (!workload.rttMs().isEmpty()) {
-            throw new IllegalArgumentException("The Kafka targets cannot add the delays of rtt_ms, and would look faster"
-                    + " without them. Remove rtt_ms, and compare on machines that are really that far apart.");
+            throw new IllegalArgumentException(
+                    "The Kafka targets cannot add the delays of rtt_ms, and would look faster"
+                            + " without them. Remove rtt_ms, and compare on machines that are really that far apart.");
         }
     }
 
     /** A broker holds a file for each partition, and a socket for each client that uses a partition that it leads. */
     void requireRoomFor(Workload workload) {
-        long partitions = workload.streams().stream().mapToLong(StreamSpec::partitionCount).sum();
+        long partitions = workload.streams().stream()
+                .mapToLong(StreamSpec::partitionCount)
+                .sum();
         long room = Math.min(openFiles - SPARE_FILES - partitions, clientMemoryBytes / BYTES_PER_CLIENT);
         if (clientsOf(workload) <= room) {
             return;

@@ -1,7 +1,6 @@
 package org.tallystick.bench.broker.kafka;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,9 +54,11 @@ final class KafkaNodes implements Nodes {
                     settings.broker(cluster, member, nodes.dataFolder(member)).store(out, null);
                 }
                 var command = new ArrayList<String>();
-                command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+                command.add(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString());
                 command.addAll(settings.jvmOptions());
-                command.addAll(List.of("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));
+                command.addAll(List.of(
+                        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));
                 Path counters = data.resolve("kafka-" + member + ".counters");
                 command.addAll(List.of("-cp", classpath, BrokerMain.class.getName()));
                 command.addAll(List.of(file.toString(), cluster.id(), counters.toString()));
@@ -89,7 +90,8 @@ final class KafkaNodes implements Nodes {
     @Override
     public void begin(FaultSpec fault) {
         for (MemberProcess process : processesOf(fault)) {
-            boolean tookEffect = fault.action() == FaultSpec.Action.PAUSE ? process.beginPause() : process.beginOutage();
+            boolean tookEffect =
+                    fault.action() == FaultSpec.Action.PAUSE ? process.beginPause() : process.beginOutage();
             fired.merge(fault.index(), tookEffect ? 1L : 0L, Long::sum);
         }
     }
@@ -106,7 +108,10 @@ final class KafkaNodes implements Nodes {
     }
 
     private List<MemberProcess> processesOf(FaultSpec fault) {
-        return fault.members().stream().filter(brokers::containsKey).map(member -> broker(member).faults).toList();
+        return fault.members().stream()
+                .filter(brokers::containsKey)
+                .map(member -> broker(member).faults)
+                .toList();
     }
 
     @Override
@@ -139,9 +144,11 @@ final class KafkaNodes implements Nodes {
                 .topicNameValues();
         try {
             for (TopicSpec topic : topics) {
-                TopicDescription description = Objects.requireNonNull(answers.get(topic.name())).get();
+                TopicDescription description =
+                        Objects.requireNonNull(answers.get(topic.name())).get();
                 for (TopicPartitionInfo info : description.partitions()) {
-                    leaders[topic.firstPartition() + info.partition()] = info.leader() == null ? -1 : info.leader().id();
+                    leaders[topic.firstPartition() + info.partition()] =
+                            info.leader() == null ? -1 : info.leader().id();
                 }
             }
         } catch (ExecutionException unanswered) {
@@ -162,7 +169,8 @@ final class KafkaNodes implements Nodes {
         return brokers.values().stream()
                 .flatMap(broker -> broker
                         .unexpectedExit()
-                        .map(status -> "A Kafka broker ended by itself with status " + status + ". See " + broker.log + ".")
+                        .map(status ->
+                                "A Kafka broker ended by itself with status " + status + ". See " + broker.log + ".")
                         .stream())
                 .findFirst();
     }

@@ -80,7 +80,8 @@ final class KafkaPublisher implements Publisher {
         public void onCompletion(RecordMetadata logged, @Nullable Exception failure) {
             if (failure == null) {
                 outcome.acknowledged(sequence, logged.offset(), null);
-            } else if (failure instanceof TimeoutException && Thread.currentThread().equals(caller)) {
+            } else if (failure instanceof TimeoutException
+                    && Thread.currentThread().equals(caller)) {
                 // This is how a producer says, from within send, that its buffer is full.
                 isRefused = true;
             } else {

@@ -41,7 +41,8 @@ record KafkaSettings(Workload workload, boolean syncs) {
                         .collect(Collectors.joining(",")));
         settings.put(
                 "listeners",
-                "PLAINTEXT://" + cluster.brokers().get(member) + ",CONTROLLER://" + cluster.controllers().get(member));
+                "PLAINTEXT://" + cluster.brokers().get(member) + ",CONTROLLER://"
+                        + cluster.controllers().get(member));
         settings.put("controller.listener.names", "CONTROLLER");
         settings.put("log.dirs", data.toAbsolutePath());
         settings.put("auto.create.topics.enable", false);
@@ -56,7 +57,8 @@ record KafkaSettings(Workload workload, boolean syncs) {
             settings.put("num.io.threads", 32);
         }
         if (!workload.faults().isEmpty()) {
-            // With the defaults, a frozen broker stalls every partition for 9 s. These would only add risk without faults.
+            // With the defaults, a frozen broker stalls every partition for 9 s. These would only add risk without
+            // faults.
             settings.put("broker.session.timeout.ms", 3_000);
             settings.put("broker.heartbeat.interval.ms", 500);
         }

@@ -32,7 +32,8 @@ final class KafkaSubscriber implements Subscriber {
     private volatile boolean isStalled;
     private volatile boolean isClosed;
 
-    KafkaSubscriber(Map<String, Object> settings, int firstPartition, List<TopicPartition> partitions, Listener listener) {
+    KafkaSubscriber(
+            Map<String, Object> settings, int firstPartition, List<TopicPartition> partitions, Listener listener) {
         this.settings = settings;
         this.firstPartition = firstPartition;
         this.partitions = partitions;
@@ -113,8 +114,8 @@ final class KafkaSubscriber implements Subscriber {
         for (TopicPartition partition : records.partitions()) {
             int index = Objects.requireNonNull(indexes.get(partition));
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-                listener.delivered(
-                        new Delivery(firstPartition + index, record.offset(), null, -1, record.key(), record.value(), null));
+                listener.delivered(new Delivery(
+                        firstPartition + index, record.offset(), null, -1, record.key(), record.value(), null));
                 positions.set(index, record.offset() + 1);
             }
         }

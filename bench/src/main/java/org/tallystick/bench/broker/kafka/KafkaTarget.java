@@ -1,7 +1,6 @@
 package org.tallystick.bench.broker.kafka;
 
 import java.io.IOException;
-import org.tallystick.node.local.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.broker.Target;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.FreePorts;
 
 /** Seven KRaft brokers, each with a replica of every partition. */
 public final class KafkaTarget implements Target {
