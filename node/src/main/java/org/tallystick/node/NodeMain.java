@@ -1,18 +1,74 @@
 package org.tallystick.node;
 
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.storage.StorageException;
+import org.tallystick.transport.config.ConfigException;
 
-/** Runs one node until it is told to stop. */
+/** Runs one node until it is told to stop, or can no longer keep its promises. */
 public final class NodeMain {
+    /** The node had to stop: its disk failed or is full, or it has a bug. */
+    public static final int EXIT_FAILED = 1;
+
+    /** The node did not start, because of its configuration or ports. */
+    public static final int EXIT_MISCONFIGURED = 2;
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
     private NodeMain() {}
 
     public static void main(String[] args) {
-        run(Path.of(args[0]), config -> Wiring.DIRECT);
+        if (args.length != 1) {
+            halt(EXIT_MISCONFIGURED, "Give one argument: the node's configuration file.", null);
+        }
+        run(Path.of(args[0]), _ -> Wiring.DIRECT);
     }
 
-    /** Makes this process a node. It never returns. */
+    /** Makes this process a node. It never returns: SIGTERM ends it cleanly, and a failure ends it at once. */
     public static void run(Path configFile, Function<NodeConfig, Wiring> wiring) {
-        throw new UnsupportedOperationException();
+        Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
+        try {
+            NodeConfig config = NodeConfig.read(configFile);
+            Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+        } catch (ConfigException e) {
+            halt(EXIT_MISCONFIGURED, e.getMessage(), null);
+        } catch (RuntimeException e) {
+            onFailure(Thread.currentThread(), e);
+        }
+        while (true) {
+            LockSupport.park();
+        }
+    }
+
+    private static void stop(Node node) {
+        LOG.info("Stopping.");
+        node.close();
+        LOG.info("Stopped cleanly.");
+    }
+
+    private static void onFailure(Thread thread, Throwable failure) {
+        if (failure instanceof StorageException) {
+            halt(EXIT_FAILED, failure.getMessage(), null);
+        }
+        halt(
+                EXIT_FAILED,
+                "This node has stopped after an internal error on its thread \"" + thread.getName()
+                        + "\". Nothing acknowledged is lost. Start it again, and report the trace below."
+                        + " Do not delete the data folder: it holds the votes this node has already cast.",
+                failure);
+    }
+
+    /** Skips the clean stop, which would write to a disk or from a state that can no longer be trusted. */
+    private static void halt(int exitCode, @Nullable String message, @Nullable Throwable trace) {
+        try {
+            LOG.error(message, trace);
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
     }
 }

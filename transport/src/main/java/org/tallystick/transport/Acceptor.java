@@ -5,6 +5,16 @@ public interface Acceptor {
     /** Throws to refuse a genuine node or app that does not belong here. The reason is sent to it. */
     void check(Peer peer, int lane) throws TransportException;
 
+    /** How much the unfinished large frames of all the listener's connections may hold together. */
+    default long frameBudgetBytes() {
+        return Runtime.getRuntime().maxMemory() / 4;
+    }
+
+    /** The loop that a connection should live on, which may be another transport's. */
+    default Loop loopFor(Peer peer, int lane, Loop present) {
+        return present;
+    }
+
     /** Called on the connection's loop, just before {@link ConnectionHandler#onOpen}. */
     ConnectionHandler accept(Connection connection);
 

@@ -6,9 +6,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +28,18 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
     private static final Logger LOG = LoggerFactory.getLogger(ChannelDriver.class);
     private static final long LARGE_FRAME_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
+    /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
+    private static final long TIME_SLICE_NANOS = 500_000;
+
     private final Connection connection;
     private final SslHandler tls;
     private final Roster roster;
     private final Greeting greeting;
     private final FrameDecoder decoder;
+    private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+    private long sliceLeftNanos = TIME_SLICE_NANOS;
+    private boolean isHeldBack;
+    private boolean hasGreeted;
     private @Nullable Peer peer;
     private @Nullable Future<?> deadline;
 
@@ -51,6 +60,7 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
         connection.channel.pipeline().addLast(tls, this);
+        connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
         connection.channel.closeFuture().addListener(closed -> connection.loop().execute(this::onClosed));
     }
@@ -61,7 +71,7 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
             return;
         }
         if (!handshake.isSuccess()) {
-            exceptionCaught(context, handshake.cause());
+            failOn(handshake.cause());
             return;
         }
         try {
@@ -78,10 +88,23 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        var bytes = (ByteBuf) message;
+        unread.add((ByteBuf) message);
+        if (!isHeldBack) {
+            deliver();
+        }
+    }
+
+    private void deliver() {
         try {
-            if (connection.closeCause() == null) {
-                decoder.decode(bytes, this);
+            while (!unread.isEmpty() && connection.closeCause() == null) {
+                if (!mayDeliver()) {
+                    holdBack();
+                    return;
+                }
+                decoder.decode(unread.element(), this);
+                if (!unread.element().isReadable()) {
+                    unread.remove().release();
+                }
                 // A sender may not sit on the shared budget by never finishing a frame.
                 if (deadline == null && decoder.drawsOnBudget()) {
                     failAfter(LARGE_FRAME_TIMEOUT_MICROS, "a frame was left unfinished");
@@ -91,8 +114,31 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
             refuse(new TransportException(Reason.MALFORMED, "a frame is malformed: " + e.getMessage(), e));
         } catch (TransportException e) {
             refuse(e);
-        } finally {
-            bytes.release();
+        } catch (RuntimeException e) {
+            failOn(e);
+        }
+    }
+
+    private boolean mayDeliver() {
+        return sliceLeftNanos > 0 && connection.isReading();
+    }
+
+    private void holdBack() {
+        isHeldBack = true;
+        connection.channel.config().setAutoRead(false);
+        if (connection.isReading()) {
+            // A timer, unlike a plain task, waits until the loop has polled its other connections.
+            connection.loop().schedule(this::resume, 1);
+        }
+    }
+
+    private void resume() {
+        if (isHeldBack && connection.closeCause() == null) {
+            isHeldBack = false;
+            sliceLeftNanos = TIME_SLICE_NANOS;
+            deliver();
+            finishReading();
+            connection.channel.config().setAutoRead(!isHeldBack);
         }
     }
 
@@ -102,22 +148,31 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     @Override
-    public void accept(ByteBuffer payload) throws TransportException {
+    public boolean accept(ByteBuffer payload) throws TransportException {
         cancelDeadline();
         ConnectionHandler handler = connection.handler();
         if (handler != null) {
             if (connection.isOpen()) {
+                long start = System.nanoTime();
                 handler.onFrame(connection, payload);
+                sliceLeftNanos -= System.nanoTime() - start;
             }
-        } else if (peer != null) {
+        } else if (peer != null && !hasGreeted) {
+            hasGreeted = true;
             greeting.onFirstFrame(connection, peer, payload);
         } else {
-            throw new TransportException(Reason.MALFORMED, "a frame came before the handshake was over");
+            throw new TransportException(Reason.MALFORMED, "a frame came before the greeting was over");
         }
+        return mayDeliver();
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        finishReading();
+    }
+
+    private void finishReading() {
+        sliceLeftNanos = TIME_SLICE_NANOS;
         ConnectionHandler handler = connection.handler();
         if (handler != null) {
             handler.onFramesRead(connection);
@@ -126,6 +181,10 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+        failOn(thrown);
+    }
+
+    private void failOn(Throwable thrown) {
         Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
         if (cause instanceof javax.net.ssl.SSLException) {
             connection.fail(new TransportException(
@@ -161,6 +220,8 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
 
     private void onClosed() {
         cancelDeadline();
+        unread.forEach(ReferenceCountUtil::release);
+        unread.clear();
         connection.fail(new TransportException(
                 Reason.UNREACHABLE,
                 "the other end closed the connection" + (decoder.isWithinFrame() ? " in the middle of a frame" : "")));

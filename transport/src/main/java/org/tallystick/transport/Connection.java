@@ -21,13 +21,15 @@ public final class Connection {
 
     final Channel channel;
     final LinkLimits limits;
-    private final Loop loop;
+    private volatile Loop loop;
     private final Queue<Frame> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
     private volatile @Nullable Peer peer;
     private volatile int lane;
     private volatile boolean isOpen;
+    private volatile boolean isReading = true;
+    private Runnable onReadingAgain = () -> {};
     private volatile @Nullable TransportException closeCause;
     private @Nullable ConnectionHandler handler;
 
@@ -90,9 +92,39 @@ public final class Connection {
         return true;
     }
 
-    /** While reading is off, TCP holds the other end back. What was already read is still delivered. */
-    public void setReading(boolean isReading) {
-        channel.config().setAutoRead(isReading);
+    /** While reading is off no frame is delivered, and TCP soon holds the other end back. */
+    public void setReading(boolean shouldRead) {
+        boolean wasReading = isReading;
+        isReading = shouldRead;
+        if (shouldRead && !wasReading) {
+            loop.execute(onReadingAgain);
+        }
+    }
+
+    boolean isReading() {
+        return isReading;
+    }
+
+    void whenReadingAgain(Runnable task) {
+        onReadingAgain = task;
+    }
+
+    /** Only for a connection that has not opened. It runs {@code next} on the new loop, unless it closes first. */
+    void moveTo(Loop target, Runnable next) {
+        if (target.eventLoop.inEventLoop()) {
+            next.run();
+            return;
+        }
+        channel.deregister().addListener(left -> {
+            loop = target;
+            target.eventLoop.register(channel).addListener(arrived -> {
+                if (closeCause == null && channel.isActive()) {
+                    next.run();
+                } else {
+                    channel.close();
+                }
+            });
+        });
     }
 
     /** Closes at once. Frames still waiting may be lost. */

@@ -21,7 +21,8 @@ final class FrameDecoder {
         /** Asked before each frame. */
         int maxFrameBytes();
 
-        void accept(ByteBuffer payload) throws TransportException;
+        /** Returns whether to go on to the next frame. */
+        boolean accept(ByteBuffer payload) throws TransportException;
     }
 
     private final AtomicLong budgetBytes;
@@ -29,12 +30,12 @@ final class FrameDecoder {
     private int length;
     private byte[] partial = NOTHING;
     private int filled;
-    private long framesRead;
 
     FrameDecoder(AtomicLong budgetBytes) {
         this.budgetBytes = budgetBytes;
     }
 
+    /** Takes all of {@code in}, unless the sink asks to stop. */
     void decode(ByteBuf in, Sink sink) throws TransportException {
         while (readLength(in, sink)) {
             ByteBuffer payload;
@@ -49,8 +50,9 @@ final class FrameDecoder {
                 payload = ByteBuffer.wrap(partial, 0, length);
             }
             reset();
-            framesRead++;
-            sink.accept(payload);
+            if (!sink.accept(payload)) {
+                return;
+            }
         }
     }
 
@@ -60,10 +62,6 @@ final class FrameDecoder {
 
     boolean drawsOnBudget() {
         return partial.length > FREE_BYTES;
-    }
-
-    long framesRead() {
-        return framesRead;
     }
 
     /** Forgets any unfinished frame, and gives its memory back. */

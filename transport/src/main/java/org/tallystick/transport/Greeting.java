@@ -74,8 +74,10 @@ interface Greeting {
             int lane = ByteReader.decode(payload, ByteReader::u8);
             acceptor.check(peer, lane);
             listener.admit(connection);
-            sendAtOnce(connection, out -> out.bool(true));
-            connection.open(peer, lane, acceptor::accept);
+            connection.moveTo(acceptor.loopFor(peer, lane, connection.loop()), () -> {
+                sendAtOnce(connection, out -> out.bool(true));
+                connection.open(peer, lane, acceptor::accept);
+            });
         }
 
         @Override

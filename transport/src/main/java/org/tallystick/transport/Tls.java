@@ -45,6 +45,10 @@ final class Tls {
         return handler;
     }
 
+    String describe() {
+        return provider == SslProvider.JDK ? "the JDK's TLS" : "BoringSSL";
+    }
+
     SslContext clientContext() {
         return clientContext;
     }

@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -39,11 +40,12 @@ import org.tallystick.transport.TransportException.Reason;
 
 /** A fixed set of network threads, which any number of identities and connections may share. Thread-safe. */
 public final class Transport implements AutoCloseable {
-    /** For all the unfinished large frames of one listener's connections. */
-    private static final long FRAME_BUDGET_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 4, 1024L * Limits.MIB);
 
     /** Short turns, so that one busy connection cannot hold up the others on its loop. */
     private static final int READS_PER_TURN = 4;
+
+    /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
+    private static final int STALL_MILLIS = 10_000;
 
     private static final int ACCEPT_BACKLOG = 4096;
 
@@ -74,6 +76,11 @@ public final class Transport implements AutoCloseable {
 
     public List<Loop> loops() {
         return Collections.unmodifiableList(loops);
+    }
+
+    /** Whether BoringSSL and epoll are in use, for the log. */
+    public String describe() {
+        return (usesEpoll ? "epoll" : "NIO") + " and " + tls.describe();
     }
 
     /** Each loop in turn. */
@@ -111,6 +118,9 @@ public final class Transport implements AutoCloseable {
             return failed;
         }
         configure(channel);
+        if (usesEpoll) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, STALL_MILLIS);
+        }
         var connection = new Connection(channel, loop, limits);
         loop.execute(() -> {
             loop.eventLoop.register(channel);
@@ -138,7 +148,7 @@ public final class Transport implements AutoCloseable {
         contexts.add(context);
         var listener = new Listener(maxConnections);
         var greeting = new Greeting.Callee(acceptor, listener);
-        var frameBudget = new AtomicLong(FRAME_BUDGET_BYTES);
+        var frameBudget = new AtomicLong(acceptor.frameBudgetBytes());
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)

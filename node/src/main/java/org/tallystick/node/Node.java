@@ -1,0 +1,146 @@
+package org.tallystick.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.clients.ClientPort;
+import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.peers.InboundPeers;
+import org.tallystick.node.peers.OutboundPeers;
+import org.tallystick.node.peers.PeerLoops;
+import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.work.DiskThread;
+import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.Serving;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.transport.Identity;
+import org.tallystick.transport.Listener;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.config.ConfigException;
+
+/**
+ * One running node. This class only assembles it:
+ *
+ * <pre>
+ * peers' loops: decode, inspect ---+                        +--> disk thread: sync, sign --> peers
+ *                                  +--> replica's thread ---+--> peers
+ * clients' loops: decode, inspect -+                        +--> clients' loops: receipts, deliveries
+ * </pre>
+ */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int REMEMBERED_SIGNATURES = 1 << 18;
+
+    /** In the order of closing, which is the reverse of making: nothing outlives what it uses. */
+    private final ArrayDeque<Runnable> closers = new ArrayDeque<>();
+
+    private final Statistics statistics = new Statistics();
+
+    private Node() {}
+
+    /**
+     * Recovers from the data folder, and returns once the node listens.
+     *
+     * @param onFailure hears of a broken invariant or a failed write. The node is of no further use: end the process.
+     * @throws ConfigException if a port cannot be had
+     * @throws StorageException if the data folder cannot be used
+     */
+    public static Node start(NodeConfig config, Wiring wiring, Thread.UncaughtExceptionHandler onFailure) {
+        var node = new Node();
+        try {
+            node.assemble(config, wiring, onFailure);
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** Finishes the flush under way, and closes the store. */
+    @Override
+    public synchronized void close() {
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+
+    private void assemble(NodeConfig config, Wiring wiring, Thread.UncaughtExceptionHandler onFailure) {
+        Seat seat = config.seat();
+        NodeConfig.Threads threads = config.threads();
+        var self = Identity.ofNode(
+                seat.roster(), seat.groupId(), seat.member(), config.keys().signing());
+        var inspector = new Inspector(seat, config.keys().agreement(), new SignatureCache(REMEMBERED_SIGNATURES));
+        Store store = own(
+                DataFolder.open(config.dataFolder(), seat, StoreOptions.DEFAULT, wiring::disk, LOG::info),
+                Store::close);
+        RecoveredState recovered = store.recovered();
+
+        var replicaThread = new ReplicaThread(statistics, onFailure);
+        PeerLoops peerLoops =
+                own(new PeerLoops(seat.member(), threads.proposals(), threads.requests()), PeerLoops::close);
+        Transport clientLoops = own(new Transport("clients", threads.clients()), Transport::close);
+        var outbound = new OutboundPeers(seat, self, peerLoops, wiring::peerAddress, statistics);
+        PeerSender peers = wiring.toPeers(outbound);
+        var notary = new Notary(seat, config.keys().signing(), store);
+        DiskThread disk =
+                own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
+        Readers readers = own(new Readers(seat.size(), threads.readers(), store, peers, statistics), Readers::close);
+        var inbound =
+                new InboundPeers(seat, inspector, peerLoops, outbound, replicaThread, wiring::fromPeers, statistics);
+        var support = new ServingSupport(replicaThread, readers, statistics);
+        var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
+        var clients = new ClientPort(clientLoops, serving, wiring, statistics);
+        var effects = new NodeEffects(peers, disk, readers, serving);
+        var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
+
+        int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
+        listen("peers", config.peerListen(), address -> inbound.listen(address, self));
+        listen("clients", config.clientListen(), address -> clients.listen(address, self, maxClients));
+        outbound.start();
+        own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);
+        LOG.info(
+                "The node of {} in exchange {} listens for peers on {} and for clients on {}, with {}.",
+                seat.roster().memberName(seat.member()),
+                seat.roster().name(),
+                config.peerListen(),
+                config.clientListen(),
+                clientLoops.describe());
+    }
+
+    private interface Port {
+        Listener listen(InetSocketAddress address) throws IOException;
+    }
+
+    private void listen(String whom, Address address, Port port) {
+        try {
+            own(port.listen(new InetSocketAddress(address.host(), address.port())), Listener::close);
+        } catch (IOException e) {
+            throw new ConfigException(
+                    "Cannot listen for " + whom + " on " + address + ": " + e.getMessage()
+                            + ". No data was changed. If another program uses the port, stop it. If the address is not this"
+                            + " machine's, set \"peerListen\" and \"clientListen\" in the node's configuration.",
+                    e);
+        }
+    }
+
+    private <T> T own(T part, Consumer<T> close) {
+        closers.push(() -> close.accept(part));
+        return part;
+    }
+}

@@ -1,0 +1,108 @@
+package org.tallystick.node.clients;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Reply;
+import org.tallystick.serving.Session;
+import org.tallystick.serving.Shard;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.Frame;
+import org.tallystick.transport.Peer;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Joins one app's connection to its session. Runs on the connection's loop. */
+final class ClientConnection implements ConnectionHandler {
+    private final ClientPort port;
+    private final Connection connection;
+    private final AppId app;
+    private final Session session;
+    private final Consumer<ToNode> requests;
+
+    ClientConnection(ClientPort port, Connection connection, Shard shard) {
+        this.port = port;
+        this.connection = connection;
+        app = ((Peer.App) connection.peer()).credential().app();
+        var link = new Link(port, connection, app);
+        session = shard.open(app, link);
+        requests = port.wiring.fromClient(app, this::serve, link.network);
+    }
+
+    @Override
+    public void onFrame(Connection from, ByteBuffer payload) {
+        port.bytesReceived.add(payload.remaining());
+        requests.accept(ByteReader.decode(payload, ToNode::read));
+    }
+
+    @Override
+    public void onWritable(Connection writable) {
+        session.onWritable();
+    }
+
+    @Override
+    public void onClose(Connection closed, TransportException cause) {
+        session.onClosed();
+        port.dropped.record("Dropped app " + app.name(), cause);
+    }
+
+    private void serve(ToNode request) {
+        if (connection.loop().isCurrentThread()) {
+            session.onRequest(request);
+        } else {
+            connection.loop().execute(() -> session.onRequest(request));
+        }
+    }
+
+    private static final class Link implements ClientLink {
+        private final ClientPort port;
+        private final Connection connection;
+        private final AppId app;
+        private final Consumer<ToClient> network;
+        private final Consumer<ToClient> wired;
+
+        Link(ClientPort port, Connection connection, AppId app) {
+            this.port = port;
+            this.connection = connection;
+            this.app = app;
+            network = message -> write(Frame.of(message));
+            wired = port.wiring.toClient(app, network);
+        }
+
+        @Override
+        public void send(Reply reply) {
+            if (wired.equals(network)) {
+                // With nothing in between, the bytes that other subscribers got will do.
+                write(Frame.wrapping(reply.bytes()));
+            } else {
+                wired.accept(reply.message());
+            }
+        }
+
+        /** The connection writes what was queued as soon as its loop is free. */
+        @Override
+        public void flush() {}
+
+        @Override
+        public boolean isWritable() {
+            return connection.isWritable();
+        }
+
+        @Override
+        public void close(String reason) {
+            port.dropped.record("Dropped app " + app.name(), new TransportException(Reason.OVERLOADED, reason));
+            connection.close();
+        }
+
+        private void write(Frame frame) {
+            if (connection.send(frame)) {
+                port.bytesSent.add(frame.sizeBytes());
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package org.tallystick.node.clients;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.Wiring;
+import org.tallystick.node.work.Refusals;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.Serving;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.transport.Acceptor;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.Identity;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Listener;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.Peer;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Accepts apps' connections, and gives each to the shard on its loop. */
+public final class ClientPort implements Acceptor {
+    /** Serving bounds what waits for a client, and drops the client rather than a frame. */
+    private static final LinkLimits LIMITS =
+            new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
+
+    final Wiring wiring;
+    final Refusals dropped;
+    final LongAdder bytesSent;
+    final LongAdder bytesReceived;
+    private final Transport transport;
+    private final Serving serving;
+    private final Refusals refusals;
+
+    /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
+    public ClientPort(Transport transport, Serving serving, Wiring wiring, Statistics statistics) {
+        this.transport = transport;
+        this.serving = serving;
+        this.wiring = wiring;
+        refusals = new Refusals(statistics.counter("clients.connections-refused"));
+        dropped = new Refusals(statistics.counter("clients.connections-dropped"));
+        bytesSent = statistics.counter("clients.bytes-sent");
+        bytesReceived = statistics.counter("clients.bytes-received");
+    }
+
+    public static List<ShardThread> shardThreads(Transport transport) {
+        return transport.loops().stream()
+                .<ShardThread>map(LoopAsShardThread::new)
+                .toList();
+    }
+
+    public Listener listen(InetSocketAddress address, Identity self, int maxClients) throws IOException {
+        return transport.listen(address, self, LIMITS, maxClients, this);
+    }
+
+    @Override
+    public void check(Peer peer, int lane) throws TransportException {
+        if (!(peer instanceof Peer.App)) {
+            throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
+        }
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection) {
+        return new ClientConnection(
+                this, connection, serving.shard(connection.loop().index()));
+    }
+
+    @Override
+    public void onRefused(String remoteAddress, TransportException cause) {
+        refusals.record("Refused a client at " + remoteAddress, cause);
+    }
+
+    private record LoopAsShardThread(Loop loop) implements ShardThread {
+        @Override
+        public void execute(Runnable task) {
+            loop.execute(task);
+        }
+
+        @Override
+        public void schedule(long delayMicros, Runnable task) {
+            loop.schedule(task, delayMicros);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package org.tallystick.node.clients;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.node.peers.InboundPeers;
+import org.tallystick.transport.Listener;
+
+/** Keeps clients from using up the files that the journal and the peers need. */
+public final class OpenFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenFiles.class);
+
+    /** For the journal's segments, the index, the libraries and the network loops. */
+    private static final int RESERVED = 1500;
+
+    private OpenFiles() {}
+
+    /** How many clients this process has room for, {@code wanted} at most. */
+    public static int roomForClients(int wanted, int members) {
+        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system)) {
+            return wanted;
+        }
+        long limit = system.getMaxFileDescriptorCount();
+        long others = RESERVED + 2L * InboundPeers.maxConnections(members) + 2L * Listener.SPARE_SOCKETS;
+        long room = Math.max(limit - others, limit / 8);
+        if (room >= wanted) {
+            return wanted;
+        }
+        LOG.info(
+                "This process may open {} files, so it takes at most {} clients. Raise the limit for more.",
+                limit,
+                room);
+        return (int) room;
+    }
+}

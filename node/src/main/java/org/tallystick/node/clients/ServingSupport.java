@@ -1,0 +1,66 @@
+package org.tallystick.node.clients;
+
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.ServingHost;
+
+/** What serving asks of the node: a bounded way to the replica's thread, and threads that may wait for the disk. */
+public final class ServingSupport implements ServingHost {
+    private static final long MAX_WAITING_BYTES = 32L * Limits.MIB;
+
+    private final Inbox slices;
+    private final Inbox queries;
+    private final Readers readers;
+    private final Statistics statistics;
+    private final AtomicLong waitingBytes = new AtomicLong();
+
+    public ServingSupport(ReplicaThread replica, Readers readers, Statistics statistics) {
+        slices = replica.newInbox();
+        queries = replica.newInbox();
+        this.readers = readers;
+        this.statistics = statistics;
+    }
+
+    @Override
+    public boolean submit(Authentic slice) {
+        if (waitingBytes.get() > MAX_WAITING_BYTES) {
+            return false;
+        }
+        int bytes = slice.submission().sizeBytes();
+        waitingBytes.addAndGet(bytes);
+        slices.add(replica -> {
+            waitingBytes.addAndGet(-bytes);
+            replica.onSubmission(slice);
+        });
+        return true;
+    }
+
+    @Override
+    public void read(Runnable task) {
+        readers.readForClient(task);
+    }
+
+    @Override
+    public void withReplica(Consumer<Replica> task) {
+        queries.add(task);
+    }
+
+    @Override
+    public Map<String, Long> counters() {
+        return statistics.snapshot();
+    }
+
+    @Override
+    public void onDamage(int partition, DamagedHistoryException damage) {
+        readers.onDamage(damage);
+    }
+}

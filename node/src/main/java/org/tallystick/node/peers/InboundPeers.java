@@ -1,0 +1,189 @@
+package org.tallystick.node.peers;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.node.work.Refusals;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Warnings;
+import org.tallystick.transport.Acceptor;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.Identity;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Listener;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.Peer;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Accepts peers' connections, then decodes and inspects their messages on the network threads. */
+public final class InboundPeers implements Acceptor {
+    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
+
+    /** Proposals come first in a turn, so that votes find the bundles that they are for. */
+    private static final List<Lane> LANES_IN_TURN =
+            List.of(Lane.PROPOSALS, Lane.VOTES, Lane.REQUESTS, Lane.VIEWS, Lane.HISTORY);
+
+    private record Sender(String name, Map<Lane, Inlet> inlets, LongAdder rejected, Warnings warnings) {
+        Inlet inlet(Lane lane) {
+            return Objects.requireNonNull(inlets.get(lane));
+        }
+    }
+
+    private final Seat seat;
+    private final Inspector inspector;
+    private final PeerLoops loops;
+    private final OutboundPeers outbound;
+    private final Map<Integer, Sender> senders = new TreeMap<>();
+    private final PeerReceiver receiver;
+    private final Refusals refusals;
+    private final LongAdder bytesReceived;
+
+    public InboundPeers(
+            Seat seat,
+            Inspector inspector,
+            PeerLoops loops,
+            OutboundPeers outbound,
+            ReplicaThread replica,
+            UnaryOperator<PeerReceiver> wiring,
+            Statistics statistics) {
+        this.seat = seat;
+        this.inspector = inspector;
+        this.loops = loops;
+        this.outbound = outbound;
+        refusals = new Refusals(statistics.counter("peers.connections-refused"));
+        bytesReceived = statistics.counter("peers.bytes-received");
+        for (int member = 0; member < seat.size(); member++) {
+            if (member != seat.member()) {
+                LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
+                senders.put(
+                        member,
+                        new Sender(
+                                seat.roster().memberName(member), new EnumMap<>(Lane.class), rejected, new Warnings()));
+            }
+        }
+        statistics.gauge(
+                "peers.messages-rejected",
+                () -> senders.values().stream()
+                        .mapToLong(sender -> sender.rejected.sum())
+                        .sum());
+        for (Lane lane : LANES_IN_TURN) {
+            senders.forEach(
+                    (member, sender) -> sender.inlets.put(lane, new Inlet(loops.forReceiving(member, lane), replica)));
+        }
+        receiver = wiring.apply(this::inspect);
+    }
+
+    /** Room for every lane of every peer, and for each one's replacement. */
+    public static int maxConnections(int members) {
+        return 2 * members * Lane.values().length;
+    }
+
+    public Listener listen(InetSocketAddress address, Identity self) throws IOException {
+        return loops.forHandshakes().listen(address, self, LIMITS, maxConnections(seat.size()), this);
+    }
+
+    @Override
+    public void check(Peer peer, int lane) throws TransportException {
+        if (!(peer instanceof Peer.Node node) || node.group() != seat.groupId() || node.member() == seat.member()) {
+            throw new TransportException(
+                    Reason.WRONG_PEER, "this port is for the other nodes of the group. Apps use the client address.");
+        }
+        if (lane >= Lane.values().length) {
+            throw new TransportException(Reason.MALFORMED, "there is no lane " + lane);
+        }
+    }
+
+    /** Peers are few, so their frames are bounded anyway, and a liar could use up a shared budget. */
+    @Override
+    public long frameBudgetBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public Loop loopFor(Peer peer, int lane, Loop present) {
+        return sender(((Peer.Node) peer).member()).inlet(Lane.values()[lane]).loop;
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection) {
+        int member = ((Peer.Node) connection.peer()).member();
+        Lane lane = Lane.values()[connection.lane()];
+        sender(member).inlet(lane).attach(connection);
+        outbound.onHeardFrom(member, lane);
+        return new ConnectionHandler() {
+            @Override
+            public void onFrame(Connection from, ByteBuffer payload) {
+                decode(member, lane, payload);
+            }
+
+            @Override
+            public void onClose(Connection closed, TransportException cause) {
+                if (cause.reason() == Reason.MALFORMED) {
+                    reject(member, lane, cause.getMessage(), null);
+                }
+            }
+        };
+    }
+
+    @Override
+    public void onRefused(String remoteAddress, TransportException cause) {
+        refusals.record("Refused a connection to the peer port from " + remoteAddress, cause);
+    }
+
+    private void decode(int member, Lane lane, ByteBuffer payload) {
+        int frameBytes = payload.remaining();
+        bytesReceived.add(frameBytes);
+        try {
+            PeerMessage message = ByteReader.decode(payload, PeerMessage::read);
+            MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
+            receiver.receive(member, message);
+        } catch (MalformedException e) {
+            reject(member, lane, e.getMessage(), null);
+        } catch (RuntimeException e) {
+            reject(member, lane, "checking it failed, which is a bug in this node", e);
+        }
+        sender(member).inlet(lane).charge(frameBytes);
+    }
+
+    private void inspect(int member, PeerMessage message) {
+        try {
+            sender(member).inlet(message.lane()).deliver(inspector.inspect(member, message));
+        } catch (InvalidProofException e) {
+            reject(member, message.lane(), e.getMessage(), null);
+        }
+    }
+
+    private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
+        Sender sender = sender(member);
+        sender.rejected.increment();
+        sender.inlet(lane).penalize();
+        sender.warnings.warn(
+                "Rejected a message from " + sender.name + ": " + problem
+                        + ". It had no effect. An honest node never sends this, so tell that member's operator.",
+                cause);
+    }
+
+    private Sender sender(int member) {
+        return Objects.requireNonNull(senders.get(member));
+    }
+}

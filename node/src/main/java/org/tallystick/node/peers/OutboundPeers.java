@@ -1,0 +1,122 @@
+package org.tallystick.node.peers;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Warnings;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.Frame;
+import org.tallystick.transport.Identity;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.Peer;
+import org.tallystick.transport.Transport;
+
+/** Sends to peers. Each message is encoded once, on its lane's loop, so the caller pays only for the hand-over. */
+public final class OutboundPeers implements PeerSender {
+    private static final int EVERYONE = -1;
+    private static final int MAX_UNENCODED_MESSAGES = 16_384;
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Where to connect to a member. */
+    public interface Directory {
+        Address addressOf(int member, Address listed);
+    }
+
+    /** @param unencoded how many messages wait for the loop */
+    private record Route(Loop loop, Map<Integer, Outlet> outlets, AtomicInteger unencoded) {}
+
+    private final List<Route> routes = new ArrayList<>();
+    private final LongAdder bytesSent;
+    private final LongAdder dropped;
+
+    public OutboundPeers(Seat seat, Identity self, PeerLoops loops, Directory directory, Statistics statistics) {
+        bytesSent = statistics.counter("peers.bytes-sent");
+        dropped = statistics.counter("peers.messages-dropped");
+        List<Warnings> warnings =
+                Stream.generate(Warnings::new).limit(seat.size()).toList();
+        for (Lane lane : Lane.values()) {
+            Transport transport = loops.forSending(lane);
+            Loop loop = transport.nextLoop();
+            var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
+            var outlets = new TreeMap<Integer, Outlet>();
+            IntStream.range(0, seat.size())
+                    .filter(member -> member != seat.member())
+                    .forEach(member -> {
+                        var peer = new Peer.Node(seat.groupId(), member);
+                        Address listed = seat.group().node(member).peerAddress();
+                        Consumer<ConnectionHandler> dial = handler -> transport.connect(
+                                loop, self, peer, directory.addressOf(member, listed), lane.ordinal(), limits, handler);
+                        outlets.put(
+                                member,
+                                new Outlet(lane, seat.roster().memberName(member), loop, dial, warnings.get(member)));
+                    });
+            routes.add(new Route(loop, outlets, new AtomicInteger()));
+        }
+    }
+
+    /** What may pile up for a peer that is not reading. Beyond it, catching up is cheaper than working through it. */
+    private static int maxQueuedBytes(Lane lane) {
+        return switch (lane) {
+            case VOTES, HISTORY -> 8 * Limits.MIB;
+            case REQUESTS, VIEWS -> 16 * Limits.MIB;
+            case PROPOSALS -> 32 * Limits.MIB;
+        };
+    }
+
+    public void start() {
+        routes.forEach(route -> route.outlets.values().forEach(Outlet::start));
+    }
+
+    /** The peer has connected to this node, so it is worth connecting to it now. */
+    void onHeardFrom(int member, Lane lane) {
+        Objects.requireNonNull(routes.get(lane.ordinal()).outlets.get(member)).hurry();
+    }
+
+    @Override
+    public void send(int member, PeerMessage message) {
+        Route route = routes.get(message.lane().ordinal());
+        if (route.unencoded.get() >= MAX_UNENCODED_MESSAGES) {
+            dropped.increment();
+            return;
+        }
+        route.unencoded.incrementAndGet();
+        route.loop.execute(() -> {
+            route.unencoded.decrementAndGet();
+            Frame frame = Frame.of(message);
+            if (member == EVERYONE) {
+                route.outlets.values().forEach(outlet -> write(outlet, frame));
+            } else {
+                write(route.outlets.get(member), frame);
+            }
+        });
+    }
+
+    @Override
+    public void broadcast(PeerMessage message) {
+        send(EVERYONE, message);
+    }
+
+    private void write(@Nullable Outlet outlet, Frame frame) {
+        if (outlet != null && outlet.send(frame)) {
+            bytesSent.add(frame.sizeBytes());
+        } else {
+            dropped.increment();
+        }
+    }
+}

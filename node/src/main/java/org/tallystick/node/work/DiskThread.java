@@ -1,0 +1,54 @@
+package org.tallystick.node.work;
+
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.node.peers.PeerSender;
+
+/** Seals each flush, and sends its envelopes straight from here, without waiting for the replica's thread. */
+public final class DiskThread implements AutoCloseable {
+    private final Notary notary;
+    private final PeerSender peers;
+    private final Inbox results;
+    private final ExecutorService thread;
+    private final LongAdder syncs;
+    private final LongAdder syncMicros;
+
+    /** A failure ends the thread. The replica never hears of that flush, so it asks for no other. */
+    public DiskThread(
+            Notary notary,
+            PeerSender peers,
+            Inbox results,
+            Statistics statistics,
+            Thread.UncaughtExceptionHandler onFailure) {
+        this.notary = notary;
+        this.peers = peers;
+        this.results = results;
+        thread = Threads.pool("disk", 1, onFailure);
+        syncs = statistics.counter("disk.flushes");
+        syncMicros = statistics.counter("disk.flush-micros");
+    }
+
+    /** The replica has one under way at most, which bounds the queue. */
+    public void flush(Flush flush) {
+        thread.execute(() -> seal(flush));
+    }
+
+    /** Waits for the flush under way. */
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private void seal(Flush flush) {
+        long start = System.nanoTime();
+        List<Envelope> envelopes = notary.seal(flush);
+        syncMicros.add((System.nanoTime() - start) / 1000);
+        syncs.increment();
+        envelopes.forEach(peers::broadcast);
+        results.add(replica -> replica.onFlushed(envelopes));
+    }
+}
