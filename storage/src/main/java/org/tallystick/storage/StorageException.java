@@ -1,6 +1,5 @@
 package org.tallystick.storage;
 
-
 /** The store cannot be opened or written. The message is for the operator, and the node must stop. */
 public final class StorageException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -11,5 +10,14 @@ public final class StorageException extends RuntimeException {
 
     public StorageException(String description, Throwable cause) {
         super(description, cause);
+    }
+
+    static StorageException cannotUse(String folder, Exception cause) {
+        return new StorageException("""
+                Cannot write or read the data folder %s (%s).
+                The node stops. Nothing that it acknowledged or voted for is lost, and the other members carry on.
+                Free some space, or check the disk and its permissions, and start the node again. If the error names the index, delete
+                the folder "index", which is rebuilt. Do not delete journal files: they hold the votes that this node has cast.\
+                """.formatted(folder, cause), cause);
     }
 }

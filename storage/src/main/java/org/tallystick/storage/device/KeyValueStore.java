@@ -18,7 +18,8 @@ public interface KeyValueStore extends Closeable {
     record Entry(byte[] key, byte[] value) {}
 
     /** The entry with the greatest key that is at most {@code key}. */
-    @Nullable Entry floor(byte[] key) throws IOException;
+    @Nullable
+    Entry floor(byte[] key) throws IOException;
 
     /** Visits keys and values in order, from the least key that is at least {@code from}, until the visitor says false. */
     void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) throws IOException;

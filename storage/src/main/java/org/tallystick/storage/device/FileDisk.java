@@ -1,0 +1,211 @@
+package org.tallystick.storage.device;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+
+/** A real folder, locked while it is open. The number of open files does not grow with the journal. */
+public final class FileDisk implements Disk {
+    private static final int MAX_OPEN_FOR_READING = 256;
+
+    /** The JDK copies a heap buffer through a native one of the same size, which each thread then keeps. */
+    private static final int MAX_TRANSFER_BYTES = Limits.MIB;
+
+    private final Path folder;
+    private final FolderLock lock;
+
+    /** Interrupting a thread closes the channel that it is using, so readers never share one with the writer. */
+    private final Cache<String, FileChannel> readers = Caffeine.newBuilder()
+            .maximumSize(MAX_OPEN_FOR_READING)
+            .executor(Runnable::run)
+            .<String, FileChannel>removalListener((_, channel, _) -> closeReader(channel))
+            .build();
+
+    private @Nullable FileChannel writer;
+    private String writerFile = "";
+    private volatile boolean isClosed;
+
+    private FileDisk(Path folder, FolderLock lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    public static FileDisk open(Path folder) throws IOException {
+        createDurably(folder.toAbsolutePath());
+        return new FileDisk(folder, FolderLock.acquire(folder));
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .filter(name -> !name.equals(FolderLock.FILE))
+                    .toList();
+        }
+    }
+
+    @Override
+    public void create(String file) throws IOException {
+        Files.createFile(folder.resolve(file));
+    }
+
+    @Override
+    public long size(String file) throws IOException {
+        return Files.size(folder.resolve(file));
+    }
+
+    @Override
+    public void read(String file, long position, ByteBuffer into) throws IOException {
+        long next = position;
+        while (into.hasRemaining()) {
+            FileChannel channel = readerOf(file);
+            try {
+                int count = channel.read(nextPiece(into), next);
+                if (count < 0) {
+                    return;
+                }
+                into.position(into.position() + count);
+                next += count;
+            } catch (ClosedChannelException e) {
+                // It was evicted, or some reader was interrupted. Unless that was this one, open it again.
+                readers.asMap().remove(file, channel);
+                if (Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void write(String file, long position, ByteBuffer bytes) throws IOException {
+        FileChannel channel = writerOf(file);
+        for (long next = position; bytes.hasRemaining(); ) {
+            int count = channel.write(nextPiece(bytes), next);
+            bytes.position(bytes.position() + count);
+            next += count;
+        }
+    }
+
+    @Override
+    public void truncate(String file, long size) throws IOException {
+        writerOf(file).truncate(size);
+    }
+
+    @Override
+    public void sync(String file) throws IOException {
+        writerOf(file).force(false);
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        closeWriter();
+        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        readers.invalidateAll(List.of(from, to));
+    }
+
+    @Override
+    public void delete(String file) throws IOException {
+        closeWriter();
+        Files.delete(folder.resolve(file));
+        readers.invalidate(file);
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        syncNames(folder);
+    }
+
+    @Override
+    public String describe(String file) {
+        return folder.resolve(file).toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        isClosed = true;
+        try (lock) {
+            readers.invalidateAll();
+            closeWriter();
+        }
+    }
+
+    private static ByteBuffer nextPiece(ByteBuffer buffer) {
+        return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+
+    private FileChannel readerOf(String file) throws IOException {
+        requireOpen();
+        try {
+            return readers.get(file, _ -> {
+                try {
+                    return FileChannel.open(folder.resolve(file), StandardOpenOption.READ);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot open " + describe(file), e);
+        }
+    }
+
+    private FileChannel writerOf(String file) throws IOException {
+        requireOpen();
+        if (writer == null || !writerFile.equals(file)) {
+            closeWriter();
+            writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE);
+            writerFile = file;
+        }
+        return writer;
+    }
+
+    private void requireOpen() throws IOException {
+        if (isClosed) {
+            throw new IOException("the data folder is closed");
+        }
+    }
+
+    private void closeWriter() throws IOException {
+        if (writer != null) {
+            writer.close();
+            writer = null;
+        }
+    }
+
+    private static void closeReader(@Nullable FileChannel channel) {
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            Files.createDirectories(folder);
+            syncNames(parent);
+        }
+    }
+
+    private static void syncNames(Path folder) throws IOException {
+        try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.util.TreeMap;
+import org.tallystick.storage.device.Disk;
+
+/** The changes that recovery makes to the files. Each can be interrupted and done again. */
+public final class JournalRepair {
+    public static final String SET_ASIDE_PREFIX = "set-aside-";
+
+    /** While this file exists, votes have been lost and the journal does not say so yet. */
+    private static final String LOSS_MARKER = "votes-lost";
+
+    private final Disk disk;
+
+    public JournalRepair(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** A killed process leaves its last frame readable but perhaps not durable, and nothing may build on such a frame. */
+    public void syncWhatIsThere() throws IOException {
+        for (var segment : Segments.sizes(disk).descendingMap().entrySet()) {
+            disk.sync(Segments.name(segment.getKey()));
+            if (segment.getValue() > 0) {
+                break;
+            }
+        }
+        disk.syncFolder();
+    }
+
+    public boolean isLossMarked() throws IOException {
+        return disk.list().contains(LOSS_MARKER);
+    }
+
+    /** Comes before any step that destroys the evidence of a loss. */
+    public void markLoss() throws IOException {
+        if (!isLossMarked()) {
+            disk.create(LOSS_MARKER);
+            disk.syncFolder();
+        }
+    }
+
+    public void unmarkLoss() throws IOException {
+        disk.delete(LOSS_MARKER);
+        disk.syncFolder();
+    }
+
+    /**
+     * Makes {@code last} the end of the journal, durably, so that no byte of a torn frame is there to meet a later one.
+     * It leaves exactly one more segment, which is empty.
+     */
+    public void cutAfter(FrameHeader last) throws IOException {
+        int segment = Segments.segmentOf(last.end());
+        if (isLossMarked()) {
+            setAsideAfter(segment);
+        }
+        TreeMap<Integer, Long> sizes = Segments.sizes(disk);
+        for (int needed = segment; needed <= segment + 1; needed++) {
+            if (sizes.putIfAbsent(needed, 0L) == null) {
+                disk.create(Segments.name(needed));
+                disk.syncFolder();
+            }
+        }
+        for (var later : sizes.tailMap(segment).entrySet()) {
+            long keep = later.getKey() == segment ? Segments.offsetOf(last.end()) : 0;
+            if (later.getValue() > keep) {
+                disk.truncate(Segments.name(later.getKey()), keep);
+                disk.sync(Segments.name(later.getKey()));
+            }
+        }
+        // One at a time from the end, so that a crash leaves no gap that would look like a loss.
+        for (int spare : sizes.descendingMap().headMap(segment + 1).keySet()) {
+            disk.delete(Segments.name(spare));
+            disk.syncFolder();
+        }
+    }
+
+    private void setAsideAfter(int segment) throws IOException {
+        for (var later : Segments.sizes(disk).tailMap(segment + 1).entrySet()) {
+            if (later.getValue() > 0) {
+                String file = Segments.name(later.getKey());
+                disk.rename(file, SET_ASIDE_PREFIX + file);
+            }
+        }
+        disk.syncFolder();
+    }
+}

@@ -1,0 +1,121 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.StorageException;
+import org.tallystick.storage.device.Disk;
+
+/** Reads the journal as a start finds it, and tells a torn end from lost data. It changes nothing. */
+public final class JournalScanner {
+    private static final int SEARCH_BYTES = 64 * Limits.KIB;
+
+    private final Disk disk;
+    private final long salt;
+    private final TreeMap<Integer, Long> sizes;
+
+    public JournalScanner(Disk disk, Stamp stamp) throws IOException {
+        this.disk = disk;
+        this.salt = stamp.salt();
+        this.sizes = Segments.sizes(disk);
+    }
+
+    /** The intact frame that follows {@code previous}, if there is one. */
+    public @Nullable Frame next(FrameHeader previous) throws IOException {
+        FrameHeader header = headerAt(previous.end());
+        if (header == null) {
+            header = headerAt(Segments.position(Segments.segmentOf(previous.end()) + 1, 0));
+        }
+        if (header == null
+                || header.sequence() != previous.sequence() + 1
+                || !exists(header.position(), header.frameBytes())) {
+            return null;
+        }
+        byte[] body = Segments.read(disk, header.position() + FrameHeader.BYTES, header.bodyBytes());
+        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? decode(header, body) : null;
+    }
+
+    /** Whether the journal still reaches to the end of this frame, with no file missing on the way. */
+    public boolean reaches(FrameHeader frame) throws IOException {
+        return frame.equals(headerAt(frame.position()))
+                && exists(frame.position(), frame.frameBytes())
+                && firstMissingSegment() > Segments.segmentOf(frame.position());
+    }
+
+    /** Describes the evidence, if there is any, that something after {@code last} was synced and is gone. */
+    public Optional<String> lossAfter(FrameHeader last) throws IOException {
+        int missing = firstMissingSegment();
+        if (sizes.isEmpty() || missing < sizes.lastKey() || sizes.lastEntry().getValue() > 0) {
+            return Optional.of(disk.describe(Segments.name(missing)) + " is missing");
+        }
+        // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
+        for (var segment : sizes.tailMap(Segments.segmentOf(last.end())).entrySet()) {
+            long from = Math.max(last.end(), Segments.position(segment.getKey(), 0));
+            long to = Segments.position(segment.getKey(), (int) Math.min(segment.getValue(), Integer.MAX_VALUE));
+            if (hasHeaderAbove(last.sequence() + 1, from, to)) {
+                return Optional.of("the frame that should follow " + Segments.describe(disk, last.end())
+                        + " fails its checks, although later ones were written");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasHeaderAbove(long sequence, long from, long to) throws IOException {
+        for (long start = from; start < to; start += SEARCH_BYTES) {
+            int length = (int) Math.min(SEARCH_BYTES, to - start);
+            byte[] bytes = Segments.read(disk, start, length);
+            for (int at = 0; at + FrameHeader.BYTES <= length; at += Disk.SECTOR_BYTES) {
+                FrameHeader header = FrameHeader.unseal(bytes, at, salt, start + at);
+                if (header != null && header.sequence() > sequence) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private int firstMissingSegment() {
+        int segment = 0;
+        while (sizes.containsKey(segment)) {
+            segment++;
+        }
+        return segment;
+    }
+
+    private boolean exists(long position, int length) {
+        long end = (long) Segments.offsetOf(position) + length;
+        return Segments.offsetOf(position) >= 0 && end <= sizes.getOrDefault(Segments.segmentOf(position), 0L);
+    }
+
+    private @Nullable FrameHeader headerAt(long position) throws IOException {
+        return exists(position, FrameHeader.BYTES)
+                ? FrameHeader.unseal(Segments.read(disk, position, FrameHeader.BYTES), 0, salt, position)
+                : null;
+    }
+
+    private Frame decode(FrameHeader header, byte[] body) {
+        var in = new ByteReader(body);
+        var records = new ArrayList<JournalRecord>();
+        IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
+        try {
+            while (in.remaining() > 0) {
+                records.add(RecordCodec.read(in));
+                bounds.add(FrameHeader.BYTES + in.position());
+            }
+        } catch (MalformedException e) {
+            // The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data.
+            throw new StorageException("""
+                    The journal frame at %s is intact, but this release cannot read it: %s.
+                    No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
+                    """.formatted(Segments.describe(disk, header.position()), e.getMessage()), e);
+        }
+        return new Frame(header, records, bounds.build().toArray());
+    }
+}

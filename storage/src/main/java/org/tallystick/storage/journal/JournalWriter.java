@@ -1,0 +1,108 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.device.Disk;
+
+/** Appends frames, each with one write and one sync. One thread uses it, and not again after a failure. */
+public final class JournalWriter {
+    private static final int BUFFER_BYTES = 64 * Limits.KIB;
+    private static final int MAX_KEPT_BUFFER_BYTES = 8 * Limits.MIB;
+
+    /** Zeros pay only if this many frames share the slow sync that writes them. */
+    private static final int MIN_FRAMES_PER_PREWRITE = 8;
+
+    private final Disk disk;
+    private final long salt;
+    private final StoreOptions options;
+    private final byte[] zeros;
+    private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
+    private long sequence;
+    private int segment;
+    private int offset;
+    private long fileBytes;
+    private int usualFrameBytes;
+
+    /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
+    public JournalWriter(Disk disk, Stamp stamp, StoreOptions options, FrameHeader last) {
+        this.disk = disk;
+        this.salt = stamp.salt();
+        this.options = options;
+        this.zeros = new byte[Math.max(options.prewriteBytes() + options.blockBytes(), FrameHeader.BYTES)];
+        this.sequence = last.sequence();
+        this.segment = Segments.segmentOf(last.end());
+        this.offset = Segments.offsetOf(last.end());
+        this.fileBytes = offset;
+    }
+
+    public Frame append(List<JournalRecord> records) throws IOException {
+        if (offset >= options.segmentBytes()) {
+            startNextSegment();
+        }
+        Frame frame = encode(records);
+        int frameBytes = frame.header().frameBytes();
+        usualFrameBytes += (frameBytes - usualFrameBytes) / 16;
+        // A sync that grows the file also commits the file system's own journal, and takes about twice as long.
+        if (offset + frameBytes > fileBytes && usualFrameBytes <= options.prewriteBytes() / MIN_FRAMES_PER_PREWRITE) {
+            buffer.raw(zeros, 0, options.prewriteBytes());
+        }
+        writeAndSync(Segments.name(segment));
+        fileBytes = Math.max(fileBytes, (long) offset + buffer.size());
+        offset += frameBytes;
+        sequence++;
+        if (buffer.size() > MAX_KEPT_BUFFER_BYTES) {
+            buffer = new ByteWriter(BUFFER_BYTES);
+        }
+        return frame;
+    }
+
+    private void writeAndSync(String file) throws IOException {
+        try {
+            disk.write(file, offset, ByteBuffer.wrap(buffer.array(), 0, buffer.size()));
+            // A crash before this returns leaves at most this frame torn: no earlier frame shares a block with it.
+            disk.sync(file);
+        } catch (IOException failure) {
+            // The kernel may keep the frame readable and never write it, and the next start would then build on it.
+            try {
+                disk.truncate(file, offset);
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+            throw failure;
+        }
+    }
+
+    /** The last file is always an empty one, so recovery can tell when the newest data has gone missing. */
+    private void startNextSegment() throws IOException {
+        disk.create(Segments.name(segment + 2));
+        disk.syncFolder();
+        segment++;
+        offset = 0;
+        fileBytes = 0;
+    }
+
+    private Frame encode(List<JournalRecord> records) {
+        buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
+        int[] bounds = new int[records.size() + 1];
+        bounds[0] = buffer.size();
+        for (int i = 0; i < records.size(); i++) {
+            RecordCodec.write(buffer, records.get(i));
+            bounds[i + 1] = buffer.size();
+        }
+        int bodyBytes = buffer.size() - FrameHeader.BYTES;
+        buffer.raw(zeros, 0, Math.floorMod(-buffer.size(), options.blockBytes()));
+        var header = new FrameHeader(
+                sequence + 1,
+                Segments.position(segment, offset),
+                bodyBytes,
+                buffer.size(),
+                Checksums.of(buffer.array(), FrameHeader.BYTES, bodyBytes));
+        System.arraycopy(header.seal(salt), 0, buffer.array(), 0, FrameHeader.BYTES);
+        return new Frame(header, List.copyOf(records), bounds);
+    }
+}

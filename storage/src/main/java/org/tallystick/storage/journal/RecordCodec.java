@@ -1,0 +1,103 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.util.BitSet;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.storage.device.Disk;
+
+/** The byte form of journal records. Those that are read back singly, batches and proofs, end in their own checksum. */
+public final class RecordCodec {
+    public static final int TYPE_BYTES = 1;
+
+    /** How much longer a held batch's record is than the batch. */
+    public static final int HELD_OVERHEAD_BYTES = TYPE_BYTES + Checksums.BYTES;
+
+    /** Far above any real record; it bounds what a wrong index entry can make a reader allocate. */
+    private static final int MAX_RECORD_BYTES = 32 * Limits.MIB;
+
+    private static final int HELD = 1;
+    private static final int PROVEN = 2;
+    private static final int ADOPTED = 3;
+    private static final int PREPARED = 4;
+    private static final int COMMITTED = 5;
+    private static final int VIEW = 6;
+    private static final int COUNTER = 7;
+    private static final int WITNESSED = 8;
+    private static final int AMNESIA = 9;
+
+    private RecordCodec() {}
+
+    public static void write(ByteWriter out, JournalRecord record) {
+        int start = out.size();
+        switch (record) {
+            case JournalRecord.Held held -> Checksums.append(out.u8(HELD).put(held.batch()), start);
+            case JournalRecord.Proven proven ->
+                Checksums.append(
+                        out.u8(PROVEN)
+                                .put(proven.quorum())
+                                .bytes(proven.indexes().toByteArray()),
+                        start);
+            case JournalRecord.Adopted adopted ->
+                Checksums.append(out.u8(ADOPTED).put(adopted.proof()), start);
+            case JournalRecord.Prepared prepared -> out.u8(PREPARED).put(prepared.leaf());
+            case JournalRecord.Committed committed -> out.u8(COMMITTED).put(committed.leaf());
+            case JournalRecord.View view ->
+                out.u8(VIEW).u32(view.partition()).i64(view.view()).i64(view.askedView());
+            case JournalRecord.Counter counter -> out.u8(COUNTER).i64(counter.value());
+            case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
+            case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
+        }
+    }
+
+    /** Reads a record whose bytes have passed a checksum already. */
+    public static JournalRecord read(ByteReader in) {
+        int type = in.u8();
+        JournalRecord record = switch (type) {
+            case HELD -> new JournalRecord.Held(Batch.read(in));
+            case PROVEN -> readProven(in);
+            case ADOPTED -> new JournalRecord.Adopted(QuorumProof.read(in));
+            case PREPARED -> new JournalRecord.Prepared(Leaf.read(in));
+            case COMMITTED -> new JournalRecord.Committed(Leaf.read(in));
+            case VIEW -> new JournalRecord.View(in.u32(), in.i64(), in.i64());
+            case COUNTER -> new JournalRecord.Counter(in.i64());
+            case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
+            case AMNESIA -> new JournalRecord.Amnesia(in.bool());
+            default -> throw new MalformedException("unknown kind of journal record");
+        };
+        if (type <= ADOPTED) {
+            in.skip(Checksums.BYTES);
+        }
+        return record;
+    }
+
+    /** Reads one batch or proof back, and throws {@link MalformedException} if it is not as it was written. */
+    public static JournalRecord readAt(Disk disk, Extent extent) throws IOException {
+        MalformedException.require(
+                extent.position() >= 0
+                        && Segments.offsetOf(extent.position()) >= 0
+                        && extent.length() >= 0
+                        && extent.length() <= MAX_RECORD_BYTES,
+                "no record can lie there");
+        byte[] bytes = Segments.read(disk, extent.position(), extent.length());
+        MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
+        return ByteReader.decode(bytes, RecordCodec::read);
+    }
+
+    private static JournalRecord readProven(ByteReader in) {
+        Quorum quorum = Quorum.read(in);
+        BitSet indexes = BitSet.valueOf(in.bytes(Limits.MAX_BUNDLE_LEAVES / Byte.SIZE));
+        MalformedException.require(
+                indexes.length() <= quorum.bundle().leaves().size(), "a proven leaf is outside its bundle");
+        return new JournalRecord.Proven(quorum, indexes);
+    }
+}

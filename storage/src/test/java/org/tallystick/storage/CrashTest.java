@@ -1,0 +1,101 @@
+package org.tallystick.storage;
+
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The store against the model, with the power cut at every step. */
+class CrashTest {
+    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+    void aCrashAtAnyStepKeepsEverySyncedAppendAndAtMostOneMore(@ForAll long seed) {
+        List<List<JournalRecord>> script = Script.of(seed, 20);
+        int crashes = 0;
+        for (int step = 0; ; step++) {
+            var machine = new Machine(seed + step);
+            machine.power.cutAfter(step);
+            int synced = runUntilCut(machine, script, 0);
+            if (synced == script.size()) {
+                break;
+            }
+            crashes++;
+            machine.power.restore();
+            machine.losePower();
+            assertRecovers(machine, script, synced);
+        }
+        assertThat(crashes).isGreaterThan(2 * script.size());
+    }
+
+    @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+    void crashesDuringRecoveryAndLostIndexesChangeNothing(@ForAll long seed) {
+        List<List<JournalRecord>> script = Script.of(seed, 50);
+        var machine = new Machine(seed);
+        int synced = 0;
+        while (synced < script.size()) {
+            machine.power.cutAfter(machine.random.nextInt(machine.random.nextBoolean() ? 12 : 60));
+            synced = runUntilCut(machine, script, synced);
+            machine.power.restore();
+            // Otherwise only the process was killed, and its unsynced writes wait for a later power cut.
+            if (machine.random.nextInt(4) > 0) {
+                machine.losePower();
+            }
+            if (machine.random.nextInt(8) == 0) {
+                machine.index.clear();
+            }
+        }
+        assertRecovers(machine, script, synced);
+    }
+
+    @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+    void readersSeeEveryAppendWhateverTheBackgroundIsDoing(@ForAll long seed) {
+        var machine = new Machine(seed);
+        var model = new Model();
+        Store store = machine.start();
+        machine.index.beforeWrite = () -> model.assertHistory(store, machine.random);
+        for (List<JournalRecord> records : Script.of(seed, 60)) {
+            records.forEach(model::apply);
+            store.appendAndSync(records);
+            if (machine.random.nextInt(3) == 0) {
+                machine.runBackground();
+                model.assertHistory(store, machine.random);
+            }
+        }
+        assertThat(model.partitions.values()).anyMatch(partition -> !partition.log.isEmpty());
+    }
+
+    /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
+    private static int runUntilCut(Machine machine, List<List<JournalRecord>> script, int syncedBefore) {
+        int synced = syncedBefore;
+        try {
+            Store store = machine.start();
+            synced = assertIsPrefix(store.recovered(), script, synced);
+            while (synced < script.size()) {
+                store.appendAndSync(script.get(synced));
+                synced++;
+                if (machine.random.nextBoolean()) {
+                    machine.runBackground();
+                }
+            }
+            return synced;
+        } catch (Power.Cut cut) {
+            return synced;
+        }
+    }
+
+    private static void assertRecovers(Machine machine, List<List<JournalRecord>> script, int synced) {
+        Store store = machine.start();
+        int kept = assertIsPrefix(store.recovered(), script, synced);
+        Model.of(script.subList(0, kept)).assertHistory(store, machine.random);
+        assertThat(machine.notes).noneMatch(note -> note.contains("lost data") || note.contains("damaged"));
+    }
+
+    private static int assertIsPrefix(RecoveredState state, List<List<JournalRecord>> script, int synced) {
+        int kept = (int) state.counter();
+        assertThat(kept).isBetween(synced, synced + 1);
+        Model.of(script.subList(0, kept)).assertRecovered(state);
+        return kept;
+    }
+}

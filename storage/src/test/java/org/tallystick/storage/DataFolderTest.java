@@ -1,0 +1,132 @@
+package org.tallystick.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.log.Limits;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** The store on real files and RocksDB. */
+class DataFolderTest {
+    @TempDir
+    Path folder;
+
+    private final List<String> notes = new ArrayList<>();
+    private final List<List<JournalRecord>> script = Script.of(5, 150);
+
+    @Test
+    void everythingComesBackAfterARestart() {
+        writeScript();
+        assertRecoversScript();
+        assertThat(notes).isEmpty();
+    }
+
+    @Test
+    void aDeletedIndexIsRebuilt() throws IOException {
+        writeScript();
+        for (Path file : indexFiles()) {
+            Files.delete(file);
+        }
+        assertRecoversScript();
+    }
+
+    @Test
+    void anIndexWithAnyOneFileSpoiltIsRebuilt() throws IOException {
+        writeScript();
+        for (String kind : List.of("CURRENT", "MANIFEST", ".sst")) {
+            notes.clear();
+            Path file = indexFiles().stream().filter(path -> path.getFileName().toString().contains(kind)).findFirst().orElseThrow();
+            Files.write(file, Samples.bytes((int) Files.size(file), new Random(1)));
+            assertRecoversScript();
+            assertThat(notes).anyMatch(note -> note.contains("rebuilt"));
+        }
+    }
+
+    @Test
+    void aFolderInUseOrOfAnotherNodeIsRefused() {
+        try (Store _ = open(Samples.SEAT)) {
+            assertThatThrownBy(() -> open(Samples.SEAT)).isInstanceOf(StorageException.class).hasMessageContaining("in use");
+        }
+        assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 0, 2))).hasMessageContaining("belongs to member 1");
+        assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 1, 1))).hasMessageContaining("in group 0");
+        assertThatThrownBy(() -> open(new Seat(Samples.roster("other"), 0, 1))).hasMessageContaining(Samples.ROSTER.exchange().toString());
+        open(Samples.SEAT).close();
+    }
+
+    @Test
+    void aBatchLiesWhereTheStoreSays() throws IOException {
+        try (Store store = open(Samples.SEAT)) {
+            new Traffic().messages(1, 3).forEach(store::appendAndSync);
+            BatchLocation place = store.locate(1, 2).orElseThrow();
+            byte[] file = Files.readAllBytes(folder.resolve(place.file()));
+            assertThat(Arrays.copyOfRange(file, (int) place.position(), (int) place.position() + place.length()))
+                    .isEqualTo(store.read(1, 1, 1).orElseThrow().first().encode());
+        }
+    }
+
+    @Test
+    void aReaderKeepsUpWithTheWriterThroughCheckpoints() {
+        try (Store store = open(Samples.SEAT)) {
+            var writer = CompletableFuture.runAsync(() -> new Traffic().messages(1, 600).forEach(store::appendAndSync));
+            for (long height = 0; height < 600 && !writer.isCompletedExceptionally(); ) {
+                long reached = store.read(1, height, 1).map(range -> range.last().height()).orElse(height);
+                if (reached > 0) {
+                    assertThat(store.heightOfLatest(1, Samples.publisher(0)).orElseThrow()).isGreaterThanOrEqualTo(reached);
+                    assertThat(store.heightOfSequence(1, Samples.publisher(0), reached / 2)).contains(reached / 2 + 1);
+                }
+                height = reached;
+            }
+            writer.join();
+        }
+    }
+
+    @Test
+    void anInterruptedReaderHarmsNobodyElse() {
+        try (Store store = open(Samples.SEAT)) {
+            var traffic = new Traffic();
+            traffic.messages(1, 1).forEach(store::appendAndSync);
+            Thread.currentThread().interrupt();
+            assertThatThrownBy(() -> store.read(1, 0, 1)).isInstanceOf(DamagedHistoryException.class);
+            assertThat(Thread.interrupted()).isTrue();
+
+            traffic.messages(1, 1).forEach(store::appendAndSync);
+            assertThat(store.read(1, 0, Limits.MIB).orElseThrow().batches()).hasSize(2);
+        }
+    }
+
+    private Store open(Seat seat) {
+        return DataFolder.open(folder, seat, StoreOptions.TINY, UnaryOperator.identity(), notes::add);
+    }
+
+    private void writeScript() {
+        try (Store store = open(Samples.SEAT)) {
+            script.forEach(store::appendAndSync);
+        }
+    }
+
+    private void assertRecoversScript() {
+        try (Store store = open(Samples.SEAT)) {
+            Model.of(script).assertRecovered(store.recovered());
+            Model.of(script).assertHistory(store, new Random(1));
+        }
+    }
+
+    private List<Path> indexFiles() throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(DataFolder.INDEX))) {
+            return files.sorted().toList();
+        }
+    }
+}

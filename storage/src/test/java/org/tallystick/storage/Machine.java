@@ -1,0 +1,61 @@
+package org.tallystick.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.tallystick.consensus.durable.JournalRecord;
+
+/** A store on memory devices, with the verbs that the tests are told in. */
+final class Machine {
+    static final StoreOptions SMALL = new StoreOptions(512, 8192, 8192, 6000);
+
+    final Power power = new Power();
+    final MemoryDisk disk = new MemoryDisk(power);
+    final MemoryKeyValues index = new MemoryKeyValues(power);
+    final ArrayDeque<Runnable> background = new ArrayDeque<>();
+    final List<String> notes = new ArrayList<>();
+    final Random random;
+    StoreOptions options = SMALL;
+
+    Machine(long seed) {
+        random = new Random(seed);
+    }
+
+    Store start() {
+        background.clear();
+        return Store.open(disk, index, Samples.SEAT, options, background::add, random, notes::add);
+    }
+
+    /** Starts, appends, and leaves the store running. */
+    Store run(List<List<JournalRecord>> appends) {
+        Store store = start();
+        for (List<JournalRecord> records : appends) {
+            store.appendAndSync(records);
+            runBackground();
+        }
+        return store;
+    }
+
+    void runBackground() {
+        while (!background.isEmpty()) {
+            background.remove().run();
+        }
+    }
+
+    void losePower() {
+        disk.losePower(random);
+        index.losePower(random);
+    }
+
+    List<String> segmentsWithData() throws IOException {
+        var segments = new ArrayList<String>();
+        for (String file : disk.list()) {
+            if (file.startsWith("journal-") && disk.size(file) > 0) {
+                segments.add(file);
+            }
+        }
+        return segments;
+    }
+}

@@ -1,0 +1,77 @@
+package org.tallystick.storage;
+
+import org.tallystick.storage.device.KeyValueStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+final class MemoryKeyValues implements KeyValueStore {
+    private final Power power;
+    private final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private final TreeMap<byte[], byte[]> flushed = new TreeMap<>(Arrays::compareUnsigned);
+    boolean failsWrites;
+
+    /** Runs between a checkpoint's start and its write, where a real one runs alongside other threads. */
+    Runnable beforeWrite = () -> {};
+
+    MemoryKeyValues(Power power) {
+        this.power = power;
+    }
+
+    void losePower(Random random) {
+        if (random.nextBoolean()) {
+            entries.clear();
+            entries.putAll(flushed);
+        }
+        flushed.putAll(entries);
+    }
+
+    void flipBitIn(char table) {
+        entries.ceilingEntry(new byte[] {(byte) table}).getValue()[5] ^= 1;
+    }
+
+    @Override
+    public @Nullable Entry floor(byte[] key) {
+        var found = entries.floorEntry(key);
+        return found == null ? null : new Entry(found.getKey(), found.getValue());
+    }
+
+    @Override
+    public void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        for (var entry : entries.tailMap(from).entrySet()) {
+            if (!visitor.test(entry.getKey(), entry.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void write(List<Entry> batch) throws IOException {
+        beforeWrite.run();
+        power.step();
+        if (failsWrites) {
+            throw new IOException("the index: No space left on device");
+        }
+        batch.forEach(entry -> entries.put(entry.key(), entry.value()));
+    }
+
+    @Override
+    public void flush() {
+        power.step();
+        flushed.putAll(entries);
+    }
+
+    @Override
+    public void clear() {
+        power.step();
+        entries.clear();
+        flushed.clear();
+    }
+
+    @Override
+    public void close() {}
+}
