@@ -1,12 +1,13 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The store against the model, with the power cut at every step. */
 class CrashTest {

@@ -1,9 +1,8 @@
 package org.tallystick.storage;
 
-import org.tallystick.storage.journal.RecordCodec;
-import org.tallystick.storage.journal.Segments;
-import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.Stamp;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,8 +18,10 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.Segments;
+import org.tallystick.storage.journal.Stamp;
 
 class DamageTest {
     private final Machine machine = new Machine(1);
@@ -82,7 +83,9 @@ class DamageTest {
         machine.run(traffic.messages(1, 20));
         machine.index.clear();
         String newest = machine.segmentsWithData().getLast();
-        machine.disk.list().stream().filter(file -> file.startsWith("journal") && file.compareTo(newest) >= 0).forEach(machine.disk::delete);
+        machine.disk.list().stream()
+                .filter(file -> file.startsWith("journal") && file.compareTo(newest) >= 0)
+                .forEach(machine.disk::delete);
 
         assertThat(machine.start().recovered().hasAmnesia()).isTrue();
     }
@@ -105,7 +108,9 @@ class DamageTest {
         var imitation = ByteBuffer.allocate(8192);
         other.disk.read(Segments.name(0), 0, imitation);
         // The message is placed so that each of the other journal's frames lies at exactly its own position.
-        int valueStart = FrameHeader.BYTES + RecordCodec.TYPE_BYTES + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
+        int valueStart = FrameHeader.BYTES
+                + RecordCodec.TYPE_BYTES
+                + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
         Batch batch = traffic.batch(1, 0, Arrays.copyOfRange(imitation.array(), valueStart, 8192));
         machine.run(List.of(List.of(new JournalRecord.Held(batch))));
         var written = ByteBuffer.allocate(4096);
@@ -126,7 +131,8 @@ class DamageTest {
         Store store = machine.run(traffic.messages(1, 1));
 
         assertThat(store.recovered().hasAmnesia()).isFalse();
-        assertThatThrownBy(() -> store.read(1, 6, 1)).isInstanceOf(DamagedHistoryException.class)
+        assertThatThrownBy(() -> store.read(1, 6, 1))
+                .isInstanceOf(DamagedHistoryException.class)
                 .hasMessageContainingAll("height 7", place.file(), "byte " + (place.position() - 1));
         assertThat(store.read(1, 5, 1)).isPresent();
         assertThat(store.read(1, 7, Limits.MIB).orElseThrow().last().height()).isEqualTo(31);
@@ -192,7 +198,8 @@ class DamageTest {
 
         assertThatThrownBy(() -> store.read(1, 0, 1)).isInstanceOf(DamagedHistoryException.class);
         assertThatThrownBy(() -> store.heightOfOffset(1, 0)).isInstanceOf(DamagedHistoryException.class);
-        assertThatThrownBy(() -> store.heightOfSequence(1, Samples.publisher(0), 0)).hasMessageContaining("rebuilds the index");
+        assertThatThrownBy(() -> store.heightOfSequence(1, Samples.publisher(0), 0))
+                .hasMessageContaining("rebuilds the index");
     }
 
     @Test
@@ -204,8 +211,12 @@ class DamageTest {
         }
         machine.disk.flipBit(Stamp.FILE, 50);
         machine.disk.flipBit(Stamp.FILE, 4096 + 50);
-        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is damaged");
+        assertThatThrownBy(machine::start)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("stamp is damaged");
         machine.disk.delete(Stamp.FILE);
-        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is missing");
+        assertThatThrownBy(machine::start)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("stamp is missing");
     }
 }

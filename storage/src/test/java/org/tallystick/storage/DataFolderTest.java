@@ -1,5 +1,8 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +19,6 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The store on real files and RocksDB. */
 class DataFolderTest {
@@ -48,7 +49,10 @@ class DataFolderTest {
         writeScript();
         for (String kind : List.of("CURRENT", "MANIFEST", ".sst")) {
             notes.clear();
-            Path file = indexFiles().stream().filter(path -> path.getFileName().toString().contains(kind)).findFirst().orElseThrow();
+            Path file = indexFiles().stream()
+                    .filter(path -> path.getFileName().toString().contains(kind))
+                    .findFirst()
+                    .orElseThrow();
             Files.write(file, Samples.bytes((int) Files.size(file), new Random(1)));
             assertRecoversScript();
             assertThat(notes).anyMatch(note -> note.contains("rebuilt"));
@@ -58,11 +62,14 @@ class DataFolderTest {
     @Test
     void aFolderInUseOrOfAnotherNodeIsRefused() {
         try (Store _ = open(Samples.SEAT)) {
-            assertThatThrownBy(() -> open(Samples.SEAT)).isInstanceOf(StorageException.class).hasMessageContaining("in use");
+            assertThatThrownBy(() -> open(Samples.SEAT))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("in use");
         }
         assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 0, 2))).hasMessageContaining("belongs to member 1");
         assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 1, 1))).hasMessageContaining("in group 0");
-        assertThatThrownBy(() -> open(new Seat(Samples.roster("other"), 0, 1))).hasMessageContaining(Samples.ROSTER.exchange().toString());
+        assertThatThrownBy(() -> open(new Seat(Samples.roster("other"), 0, 1)))
+                .hasMessageContaining(Samples.ROSTER.exchange().toString());
         open(Samples.SEAT).close();
     }
 
@@ -80,12 +87,17 @@ class DataFolderTest {
     @Test
     void aReaderKeepsUpWithTheWriterThroughCheckpoints() {
         try (Store store = open(Samples.SEAT)) {
-            var writer = CompletableFuture.runAsync(() -> new Traffic().messages(1, 600).forEach(store::appendAndSync));
+            var writer = CompletableFuture.runAsync(
+                    () -> new Traffic().messages(1, 600).forEach(store::appendAndSync));
             for (long height = 0; height < 600 && !writer.isCompletedExceptionally(); ) {
-                long reached = store.read(1, height, 1).map(range -> range.last().height()).orElse(height);
+                long reached = store.read(1, height, 1)
+                        .map(range -> range.last().height())
+                        .orElse(height);
                 if (reached > 0) {
-                    assertThat(store.heightOfLatest(1, Samples.publisher(0)).orElseThrow()).isGreaterThanOrEqualTo(reached);
-                    assertThat(store.heightOfSequence(1, Samples.publisher(0), reached / 2)).contains(reached / 2 + 1);
+                    assertThat(store.heightOfLatest(1, Samples.publisher(0)).orElseThrow())
+                            .isGreaterThanOrEqualTo(reached);
+                    assertThat(store.heightOfSequence(1, Samples.publisher(0), reached / 2))
+                            .contains(reached / 2 + 1);
                 }
                 height = reached;
             }

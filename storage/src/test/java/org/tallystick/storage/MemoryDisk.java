@@ -1,6 +1,7 @@
 package org.tallystick.storage;
 
-import org.tallystick.storage.device.Disk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tallystick.storage.device.Disk;
 
 /** A disk that is as unkind in a power cut as {@link Disk} allows. */
 final class MemoryDisk implements Disk {
@@ -35,7 +36,8 @@ final class MemoryDisk implements Disk {
         }
 
         void tear(Random random) {
-            int size = random.nextInt(3) > 0 ? bytes.length
+            int size = random.nextInt(3) > 0
+                    ? bytes.length
                     : random.nextInt(Math.min(bytes.length, synced.length), Math.max(bytes.length, synced.length) + 1);
             byte[] torn = Arrays.copyOf(synced, size);
             int lossPercent = List.of(0, 10, 50, 100).get(random.nextInt(4));

@@ -1,6 +1,5 @@
 package org.tallystick.storage;
 
-import org.tallystick.storage.device.KeyValueStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.storage.device.KeyValueStore;
 
 final class MemoryKeyValues implements KeyValueStore {
     private final Power power;

@@ -1,5 +1,7 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,7 +30,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What {@link JournalRecord}'s documentation says, written as plainly as possible. */
 final class Model {
@@ -43,14 +44,22 @@ final class Model {
         final Map<Digest, Batch> held = new LinkedHashMap<>();
         long view;
         long askedView;
-        @Nullable Leaf prepared;
-        @Nullable Leaf committed;
-        @Nullable QuorumProof lock;
+
+        @Nullable
+        Leaf prepared;
+
+        @Nullable
+        Leaf committed;
+
+        @Nullable
+        QuorumProof lock;
 
         /** The held batches from the log's end up to this one. */
         List<Batch> chainTo(Digest hash) {
             var chain = new ArrayList<Batch>();
-            for (Batch batch = held.get(hash); batch != null; batch = held.get(batch.header().parent())) {
+            for (Batch batch = held.get(hash);
+                    batch != null;
+                    batch = held.get(batch.header().parent())) {
                 chain.addFirst(batch);
             }
             return chain;
@@ -58,13 +67,18 @@ final class Model {
 
         /** Whether these follow the log, and not a rival of its last batch. */
         boolean isFollowedBy(List<Batch> chain) {
-            return !chain.isEmpty() && (log.isEmpty() || log.getLast().head().isFollowedBy(chain.getFirst().header()));
+            return !chain.isEmpty()
+                    && (log.isEmpty()
+                            || log.getLast()
+                                    .head()
+                                    .isFollowedBy(chain.getFirst().header()));
         }
 
         Map<PublisherId, SequenceState> sequencesAfter(List<Batch> more) {
             var states = new HashMap<PublisherId, SequenceState>();
             for (List<Batch> batches : List.of(log, more)) {
-                batches.forEach(batch -> batch.slices().forEach(slice -> states.put(slice.header().publisher(), SequenceState.after(slice.header()))));
+                batches.forEach(batch -> batch.slices()
+                        .forEach(slice -> states.put(slice.header().publisher(), SequenceState.after(slice.header()))));
             }
             return states;
         }
@@ -89,7 +103,8 @@ final class Model {
             }
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
-            case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
+            case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
+                indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof);
             case JournalRecord.View(int id, long view, long askedView) -> {
                 partition(id).view = view;
@@ -119,13 +134,24 @@ final class Model {
         assertThat(state.hasAmnesia()).as("amnesia").isEqualTo(hasAmnesia);
         assertThat(state.witnessed()).containsExactlyElementsOf(witnessed.values());
         assertThat(hashes(state.governance())).isEqualTo(hashes(partitions.getOrDefault(0, new Partition()).log));
-        assertThat(state.partitions().stream().map(RecoveredPartition::partition)).containsExactlyElementsOf(partitions.keySet());
+        assertThat(state.partitions().stream().map(RecoveredPartition::partition))
+                .containsExactlyElementsOf(partitions.keySet());
         for (RecoveredPartition actual : state.partitions()) {
             Partition expected = partition(actual.partition());
             assertThat(hashes(actual.held())).containsExactlyInAnyOrderElementsOf(expected.held.keySet());
-            assertThat(actual).isEqualTo(new RecoveredPartition(actual.partition(), expected.view, expected.askedView,
-                    expected.log.isEmpty() ? null : expected.log.getLast().head(), expected.sequencesAfter(List.of()),
-                    actual.held(), expected.prepared, expected.committed, expected.lock));
+            assertThat(actual)
+                    .isEqualTo(new RecoveredPartition(
+                            actual.partition(),
+                            expected.view,
+                            expected.askedView,
+                            expected.log.isEmpty()
+                                    ? null
+                                    : expected.log.getLast().head(),
+                            expected.sequencesAfter(List.of()),
+                            actual.held(),
+                            expected.prepared,
+                            expected.committed,
+                            expected.lock));
         }
     }
 
@@ -136,20 +162,37 @@ final class Model {
             var latest = new HashMap<PublisherId, Long>();
             for (Batch batch : expected.log) {
                 assertRange(history, expected, batch, random.nextInt(4000));
-                assertThat(history.heightOfOffset(id, random.nextLong(batch.header().firstOffset(), batch.header().nextOffset()))).contains(batch.height());
+                assertThat(history.heightOfOffset(
+                                id,
+                                random.nextLong(
+                                        batch.header().firstOffset(),
+                                        batch.header().nextOffset())))
+                        .contains(batch.height());
                 for (Slice slice : batch.slices()) {
                     SliceHeader header = slice.header();
                     long sequence = random.nextLong(header.firstSequence(), header.nextSequence());
-                    assertThat(history.heightOfSequence(id, header.publisher(), sequence)).contains(batch.height());
+                    assertThat(history.heightOfSequence(id, header.publisher(), sequence))
+                            .contains(batch.height());
                     latest.put(header.publisher(), batch.height());
                 }
             }
-            assertThat(history.heightOfOffset(id, expected.log.isEmpty() ? 0 : expected.log.getLast().header().nextOffset())).isEmpty();
+            assertThat(history.heightOfOffset(
+                            id,
+                            expected.log.isEmpty()
+                                    ? 0
+                                    : expected.log.getLast().header().nextOffset()))
+                    .isEmpty();
             Map<PublisherId, SequenceState> sequences = expected.sequencesAfter(List.of());
             for (int number = 0; number <= Script.PUBLISHERS; number++) {
                 PublisherId publisher = Samples.publisher(number);
                 assertThat(history.heightOfLatest(id, publisher)).isEqualTo(Optional.ofNullable(latest.get(publisher)));
-                assertThat(history.heightOfSequence(id, publisher, sequences.getOrDefault(publisher, SequenceState.NEW).nextSequence())).isEmpty();
+                assertThat(history.heightOfSequence(
+                                id,
+                                publisher,
+                                sequences
+                                        .getOrDefault(publisher, SequenceState.NEW)
+                                        .nextSequence()))
+                        .isEmpty();
             }
         });
     }

@@ -1,6 +1,5 @@
 package org.tallystick.storage;
 
-
 /** The supply of one test machine. It can be made to fail at the n-th change to its disk or index. */
 final class Power {
     private long stepsLeft = Long.MAX_VALUE;

@@ -41,9 +41,15 @@ final class Samples {
     static Roster roster(String name) {
         var random = new Random(0);
         var address = new Address("localhost", 1);
-        return Roster.founding(name,
-                IntStream.range(0, 4).mapToObj(i -> new Member("member-" + i, SigningKey.generate(random).verifyingKey())).toList(),
-                List.of(new Group(IntStream.range(0, 4).mapToObj(_ -> new NodeEntry(keys(random), address, address)).toList())));
+        return Roster.founding(
+                name,
+                IntStream.range(0, 4)
+                        .mapToObj(i -> new Member(
+                                "member-" + i, SigningKey.generate(random).verifyingKey()))
+                        .toList(),
+                List.of(new Group(IntStream.range(0, 4)
+                        .mapToObj(_ -> new NodeEntry(keys(random), address, address))
+                        .toList())));
     }
 
     static PublisherId publisher(int number) {
@@ -52,8 +58,12 @@ final class Samples {
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {
         var records = Records.of(values);
-        var header = new SliceHeader(publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
-        return new Slice(header, new Authorship(new MerklePath(0, 1, List.of()), new Signature(bytes(Signature.BYTES, random))), records);
+        var header = new SliceHeader(
+                publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
+        return new Slice(
+                header,
+                new Authorship(new MerklePath(0, 1, List.of()), new Signature(bytes(Signature.BYTES, random))),
+                records);
     }
 
     static Endorsement endorsement(int signer, Random random) {
@@ -61,8 +71,13 @@ final class Samples {
     }
 
     static Quorum quorum(Phase phase, List<Leaf> leaves, Random random) {
-        return new Quorum(phase, new Bundle(leaves),
-                IntStream.range(0, 3).mapToObj(signer -> new SignedVote(LeafSet.ALL, endorsement(signer, random))).toList(), 3);
+        return new Quorum(
+                phase,
+                new Bundle(leaves),
+                IntStream.range(0, 3)
+                        .mapToObj(signer -> new SignedVote(LeafSet.ALL, endorsement(signer, random)))
+                        .toList(),
+                3);
     }
 
     static byte[] bytes(int length, Random random) {
@@ -72,6 +87,11 @@ final class Samples {
     }
 
     private static PublicKeys keys(Random random) {
-        return ByteReader.decode(new ByteWriter().put(SigningKey.generate(random).verifyingKey()).raw(bytes(32, random)).toArray(), PublicKeys::read);
+        return ByteReader.decode(
+                new ByteWriter()
+                        .put(SigningKey.generate(random).verifyingKey())
+                        .raw(bytes(32, random))
+                        .toArray(),
+                PublicKeys::read);
     }
 }

@@ -51,10 +51,14 @@ final class Script {
             case 0 -> new JournalRecord.Prepared(leaf(partition));
             case 1 -> new JournalRecord.Committed(leaf(partition));
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
-            case 3 -> new JournalRecord.Witnessed(new Signed<>(new Statement.Progress(random.nextInt(99), random.nextLong()), Samples.endorsement(random.nextInt(4), random)));
+            case 3 ->
+                new JournalRecord.Witnessed(new Signed<>(
+                        new Statement.Progress(random.nextInt(99), random.nextLong()),
+                        Samples.endorsement(random.nextInt(4), random)));
             case 4 -> new JournalRecord.Amnesia(random.nextInt(4) == 0);
             case 5 -> new JournalRecord.Adopted(quorum().proofOf(partition));
-            case 6, 7, 8 -> new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
+            case 6, 7, 8 ->
+                new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
             case 9 -> new JournalRecord.Held(known(partition));
             default -> new JournalRecord.Held(fresh(partition));
         };
@@ -62,7 +66,12 @@ final class Script {
 
     private Quorum quorum() {
         Phase phase = random.nextInt(3) == 0 ? Phase.PREPARE : Phase.ATTEST;
-        return Samples.quorum(phase, IntStream.rangeClosed(0, PARTITIONS).mapToObj(i -> leaf(i % PARTITIONS)).toList(), random);
+        return Samples.quorum(
+                phase,
+                IntStream.rangeClosed(0, PARTITIONS)
+                        .mapToObj(i -> leaf(i % PARTITIONS))
+                        .toList(),
+                random);
     }
 
     private Leaf leaf(int partition) {
@@ -77,20 +86,34 @@ final class Script {
 
     private Batch fresh(int id) {
         Model.Partition partition = model.partition(id);
-        List<Batch> chain = partition.held.isEmpty() || random.nextInt(4) == 0 ? List.of() : partition.chainTo(known(id).hash());
+        List<Batch> chain = partition.held.isEmpty() || random.nextInt(4) == 0
+                ? List.of()
+                : partition.chainTo(known(id).hash());
         if (!partition.isFollowedBy(chain)) {
             chain = List.of();
         }
-        ChainHead parent = !chain.isEmpty() ? chain.getLast().head()
-                : partition.log.isEmpty() ? ChainHead.genesis(Samples.ROSTER.exchange(), id) : partition.log.getLast().head();
+        ChainHead parent = !chain.isEmpty()
+                ? chain.getLast().head()
+                : partition.log.isEmpty()
+                        ? ChainHead.genesis(Samples.ROSTER.exchange(), id)
+                        : partition.log.getLast().head();
         Map<PublisherId, SequenceState> sequences = partition.sequencesAfter(chain);
         var slices = new ArrayList<Slice>();
         for (int i = random.nextInt(3); i >= 0; i--) {
             int publisher = random.nextInt(PUBLISHERS);
             SequenceState at = sequences.getOrDefault(Samples.publisher(publisher), SequenceState.NEW);
-            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3)).mapToObj(_ -> Samples.bytes(random.nextInt(150), random)).toList();
-            slices.add(Samples.slice(id, publisher, new SequenceState(at.session() + random.nextInt(2), at.nextSequence()), values, random));
-            sequences.put(Samples.publisher(publisher), SequenceState.after(slices.getLast().header()));
+            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3))
+                    .mapToObj(_ -> Samples.bytes(random.nextInt(150), random))
+                    .toList();
+            slices.add(Samples.slice(
+                    id,
+                    publisher,
+                    new SequenceState(at.session() + random.nextInt(2), at.nextSequence()),
+                    values,
+                    random));
+            sequences.put(
+                    Samples.publisher(publisher),
+                    SequenceState.after(slices.getLast().header()));
         }
         return Batch.after(parent, 0, 0, 0, 0, slices);
     }

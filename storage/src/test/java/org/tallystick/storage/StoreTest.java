@@ -1,7 +1,8 @@
 package org.tallystick.storage;
 
-import org.tallystick.storage.journal.Checksums;
-import org.tallystick.storage.journal.Stamp;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,8 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.Stamp;
 
 class StoreTest {
     private final Machine machine = new Machine(1);
@@ -39,8 +40,11 @@ class StoreTest {
     void longRunsAndManyPublishersSpanIndexEntries() {
         machine.options = new StoreOptions(4096, Limits.MIB, 0, 100 * Limits.MIB);
         var random = new Random(1);
-        List<List<JournalRecord>> script = IntStream.range(0, 8).mapToObj(_ -> traffic.certified(IntStream.range(0, 100)
-                .mapToObj(_ -> traffic.batch(1, random.nextBoolean() ? 0 : random.nextInt(150), new byte[1])).toList())).toList();
+        List<List<JournalRecord>> script = IntStream.range(0, 8)
+                .mapToObj(_ -> traffic.certified(IntStream.range(0, 100)
+                        .mapToObj(_ -> traffic.batch(1, random.nextBoolean() ? 0 : random.nextInt(150), new byte[1]))
+                        .toList()))
+                .toList();
         machine.run(script.subList(0, 7)).close();
         machine.run(script.subList(7, 8)).close();
 
@@ -48,13 +52,16 @@ class StoreTest {
 
         Model.of(script).assertRecovered(store.recovered());
         Model.of(script).assertHistory(store, random);
-        assertThat(store.read(1, 100, Integer.MAX_VALUE).orElseThrow().batches()).hasSize(Limits.MAX_RANGE_BATCHES);
+        assertThat(store.read(1, 100, Integer.MAX_VALUE).orElseThrow().batches())
+                .hasSize(Limits.MAX_RANGE_BATCHES);
     }
 
     @Test
     void aRangeStaysWithinTheSizeThatAReaderAccepts() {
         machine.options = new StoreOptions(4096, Limits.MIB, 0, 100 * Limits.MIB);
-        Store store = machine.run(IntStream.range(0, 17).mapToObj(_ -> traffic.certified(List.of(traffic.batch(1, 0, new byte[Limits.MIB])))).toList());
+        Store store = machine.run(IntStream.range(0, 17)
+                .mapToObj(_ -> traffic.certified(List.of(traffic.batch(1, 0, new byte[Limits.MIB]))))
+                .toList());
 
         assertThat(store.read(1, 0, Integer.MAX_VALUE).orElseThrow().batches()).hasSize(15);
     }
@@ -66,7 +73,8 @@ class StoreTest {
             for (long number : new long[] {-1, 9, Long.MAX_VALUE, Long.MIN_VALUE}) {
                 assertThat(store.read(partition, number, 0)).isEmpty();
                 assertThat(store.heightOfOffset(partition, number)).isEmpty();
-                assertThat(store.heightOfSequence(partition, Samples.publisher(0), number)).isEmpty();
+                assertThat(store.heightOfSequence(partition, Samples.publisher(0), number))
+                        .isEmpty();
             }
         }
     }
@@ -77,7 +85,8 @@ class StoreTest {
         machine.disk.isFull = true;
 
         assertThatThrownBy(() -> store.appendAndSync(traffic.messages(1, 1).getFirst()))
-                .isInstanceOf(StorageException.class).hasMessageContainingAll("No space left", "Free some space");
+                .isInstanceOf(StorageException.class)
+                .hasMessageContainingAll("No space left", "Free some space");
 
         machine.disk.isFull = false;
         Store restarted = machine.start();
@@ -112,9 +121,11 @@ class StoreTest {
         machine.runBackground();
         machine.index.failsWrites = false;
 
-        assertThatThrownBy(() -> store.appendAndSync(List.of(new JournalRecord.Counter(1)))).hasMessageContaining("the index");
+        assertThatThrownBy(() -> store.appendAndSync(List.of(new JournalRecord.Counter(1))))
+                .hasMessageContaining("the index");
         store.close();
-        assertThat(machine.start().read(1, 0, Limits.MIB).orElseThrow().last().height()).isEqualTo(height);
+        assertThat(machine.start().read(1, 0, Limits.MIB).orElseThrow().last().height())
+                .isEqualTo(height);
     }
 
     @Test

@@ -22,8 +22,15 @@ final class Traffic {
 
     Batch batch(int partition, int publisher, byte[] value) {
         long sequence = nextSequences.merge((long) partition * 1_000_003 + publisher, 1L, Long::sum) - 1;
-        ChainHead parent = heads.computeIfAbsent(partition, _ -> ChainHead.genesis(Samples.ROSTER.exchange(), partition));
-        Batch batch = Batch.after(parent, 0, 0, 0, 0, List.of(Samples.slice(partition, publisher, new SequenceState(0, sequence), List.of(value), random)));
+        ChainHead parent =
+                heads.computeIfAbsent(partition, _ -> ChainHead.genesis(Samples.ROSTER.exchange(), partition));
+        Batch batch = Batch.after(
+                parent,
+                0,
+                0,
+                0,
+                0,
+                List.of(Samples.slice(partition, publisher, new SequenceState(0, sequence), List.of(value), random)));
         heads.put(partition, batch.head());
         return batch;
     }
@@ -43,6 +50,8 @@ final class Traffic {
 
     /** One append for each of {@code count} messages. */
     List<List<JournalRecord>> messages(int partition, int count) {
-        return IntStream.range(0, count).mapToObj(_ -> certified(List.of(batch(partition, 0, Samples.bytes(100, random))))).toList();
+        return IntStream.range(0, count)
+                .mapToObj(_ -> certified(List.of(batch(partition, 0, Samples.bytes(100, random)))))
+                .toList();
     }
 }
