@@ -1,0 +1,247 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/** Replicas on a perfect network with instant disks. The simulator has the imperfect ones. */
+final class MemoryGroup {
+    private static final long TRIP_MICROS = 500;
+
+    private record Event(long at, long order, Runnable action) {}
+
+    final List<Host> hosts = new ArrayList<>();
+    long now;
+    long flushes;
+
+    private final Random random = new Random(1);
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+    private final SignatureCache signatures = new SignatureCache(1 << 16);
+    private final List<PrivateKeys> keys;
+    private final Roster roster;
+    private final PrivateKeys appKeys = PrivateKeys.generate(random);
+    private final Credential credential;
+    private long order;
+
+    MemoryGroup(int size) {
+        keys = IntStream.range(0, size)
+                .mapToObj(_ -> PrivateKeys.generate(random))
+                .toList();
+        List<SigningKey> authorities = IntStream.range(0, size)
+                .mapToObj(_ -> SigningKey.generate(random))
+                .toList();
+        var address = new Address("localhost", 1);
+        roster = Roster.founding(
+                "test",
+                IntStream.range(0, size)
+                        .mapToObj(i ->
+                                new Member("member-" + i, authorities.get(i).verifyingKey()))
+                        .toList(),
+                List.of(new Group(keys.stream()
+                        .map(key -> new NodeEntry(key.publicKeys(), address, address))
+                        .toList())));
+        credential =
+                Credential.issue(roster.exchange(), authorities.getFirst(), new AppId(0, "app", appKeys.publicKeys()));
+        IntStream.range(0, size).forEach(member -> hosts.add(new Host(member)));
+        runUntil(() -> hosts.stream().allMatch(host -> host.replica.status().standing() == Standing.CURRENT));
+    }
+
+    void createPartitions(int count) {
+        submit(0, 0, 0, List.of(Catalog.GOVERNANCE_PARTITION), new CreateTopic("topic", count).encode());
+        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 1));
+    }
+
+    /** One request, with the same record for each of the partitions. */
+    void submit(int home, long session, long sequence, List<Integer> partitions, byte[] record) {
+        var records = Records.of(List.of(record));
+        var publisher = new PublisherId(credential.app(), 0);
+        List<SliceHeader> headers = partitions.stream()
+                .map(id -> new SliceHeader(publisher, id, session, sequence, 1, records.root()))
+                .toList();
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        Host host = hosts.get(home);
+        host.later(0, () -> {
+            for (int i = 0; i < headers.size(); i++) {
+                var slice = new Slice(headers.get(i), authorships.get(i), records);
+                host.replica.onSubmission(host.inspector
+                        .inspect(new Submission(slice, Admission.of(credential, List.of(), slice)))
+                        .orElseThrow());
+            }
+        });
+    }
+
+    void wipeAndRestart(int member) {
+        hosts.get(member).isUp = false;
+        hosts.set(member, new Host(member));
+    }
+
+    void runFor(long micros) {
+        long end = now + micros;
+        runUntil(() -> now >= end);
+    }
+
+    /** Returns how long it took. */
+    long runUntil(BooleanSupplier done) {
+        long start = now;
+        while (!done.getAsBoolean()) {
+            assertThat(now - start).as("simulated time").isLessThan(60_000_000);
+            long until = now + 1000;
+            while (events.element().at() <= until) {
+                Event event = events.remove();
+                now = event.at();
+                event.action().run();
+            }
+            now = until;
+        }
+        return now - start;
+    }
+
+    final class Host implements Effects {
+        final Replica replica;
+        final Map<Integer, List<CertifiedRange>> log = new HashMap<>();
+        final List<Refusal> refusals = new ArrayList<>();
+        final List<SliceHeader> passed = new ArrayList<>();
+        boolean isUp = true;
+
+        private final int member;
+        private final Inspector inspector;
+        private final Notary notary;
+        private long wakeAt = Long.MAX_VALUE;
+
+        Host(int member) {
+            this.member = member;
+            var seat = new Seat(roster, 0, member);
+            inspector = new Inspector(seat, keys.get(member).agreement(), signatures);
+            notary = new Notary(seat, keys.get(member).signing(), _ -> flushes++);
+            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
+            later(0, () -> {});
+        }
+
+        long height(int partition) {
+            return log.containsKey(partition)
+                    ? log.get(partition).getLast().last().height()
+                    : 0;
+        }
+
+        private void later(long micros, Runnable input) {
+            events.add(new Event(now + micros, order++, () -> {
+                if (isUp) {
+                    replica.setTime(now, 1_800_000_000_000L + now / 1000);
+                    input.run();
+                    long next = replica.finishTurn();
+                    if (next < wakeAt || wakeAt <= now) {
+                        wakeAt = next;
+                        later(next - now, () -> {});
+                    }
+                }
+            }));
+        }
+
+        @Override
+        public void send(int to, PeerMessage message) {
+            Host peer = hosts.get(to);
+            peer.later(TRIP_MICROS, () -> {
+                try {
+                    peer.replica.onPeerMessage(
+                            peer.inspector.inspect(member, ByteReader.decode(message.encode(), PeerMessage::read)));
+                } catch (InvalidProofException e) {
+                    throw new AssertionError("An honest message failed inspection", e);
+                }
+            });
+        }
+
+        @Override
+        public void broadcast(PeerMessage message) {
+            IntStream.range(0, hosts.size()).filter(to -> to != member).forEach(to -> send(to, message));
+        }
+
+        @Override
+        public void flush(Flush flush) {
+            later(TRIP_MICROS, () -> {
+                List<Envelope> envelopes = notary.seal(flush);
+                envelopes.forEach(this::broadcast);
+                replica.onFlushed(envelopes);
+            });
+        }
+
+        @Override
+        public void serveHistory(int to, HistoryQuery query) {
+            var ranges = new ArrayList<CertifiedRange>();
+            for (Height after : query.after()) {
+                log.getOrDefault(after.partition(), List.of()).stream()
+                        .filter(range -> range.last().height() > after.height())
+                        .findFirst()
+                        .ifPresent(ranges::add);
+            }
+            send(to, new HistoryReply(query.id(), ranges));
+        }
+
+        @Override
+        public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
+            assertThat(batches.getFirst().height())
+                    .isEqualTo(height(batches.getFirst().partition()) + 1);
+            log.computeIfAbsent(batches.getFirst().partition(), _ -> new ArrayList<>())
+                    .add(range.get());
+        }
+
+        @Override
+        public void passed(SliceHeader slice) {
+            passed.add(slice);
+        }
+
+        @Override
+        public void refused(SliceHeader slice, Refusal reason) {
+            refusals.add(reason);
+        }
+
+        @Override
+        public void standingChanged(Standing standing) {}
+
+        @Override
+        public void note(String event) {}
+    }
+}

@@ -1,0 +1,99 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/** Times here are simulated, so they count trips and timers, not the speed of the machine. */
+class ReplicaTest {
+    private static final List<Integer> PARTITIONS =
+            IntStream.rangeClosed(1, 200).boxed().toList();
+    private static final long SECOND = 1_000_000;
+
+    private MemoryGroup group = new MemoryGroup(7);
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 10})
+    void partitionsShareTheirSyncsAndIdleOnesCostNone(int members) {
+        group = new MemoryGroup(members);
+        group.createPartitions(PARTITIONS.size());
+        group.flushes = 0;
+        assertThat(publish(0)).isLessThan(10_000);
+        group.runFor(SECOND);
+        assertThat(group.flushes).isLessThan(15L * members);
+        group.flushes = 0;
+        group.runFor(5 * SECOND);
+        assertThat(group.flushes).isZero();
+    }
+
+    @Test
+    void twoDeadMembersAreReplacedInOneStep() {
+        group.createPartitions(PARTITIONS.size());
+        publish(0);
+        group.hosts.get(3).isUp = false;
+        group.hosts.get(5).isUp = false;
+        assertThat(publish(1)).isLessThan(3 * SECOND / 2);
+        assertThat(status(0).ledBy().get(3) + status(0).ledBy().get(5)).isZero();
+    }
+
+    @Test
+    void withoutAQuorumSlicesAreRefused() {
+        group.createPartitions(PARTITIONS.size());
+        List.of(1, 2, 3).forEach(member -> group.hosts.get(member).isUp = false);
+        group.runUntil(() -> status(0).standing() == Standing.CUT_OFF);
+        group.submit(0, 0, 0, List.of(1), new byte[1]);
+        group.runFor(SECOND);
+        assertThat(group.hosts.getFirst().refusals).containsExactly(Refusal.UNAVAILABLE);
+    }
+
+    @Test
+    void aRepeatedSkippedOrFencedSequenceNumberIsNotLogged() {
+        group.createPartitions(PARTITIONS.size());
+        group.submit(0, 5, 0, List.of(1), new byte[1]);
+        group.runFor(SECOND);
+        group.submit(0, 5, 0, List.of(1), new byte[2]);
+        group.submit(0, 4, 1, List.of(1), new byte[1]);
+        group.submit(0, 5, 2, List.of(1), new byte[1]);
+        group.runFor(5 * SECOND);
+        MemoryGroup.Host home = group.hosts.getFirst();
+        assertThat(home.height(1)).isEqualTo(1);
+        assertThat(home.passed).hasSize(2);
+        assertThat(home.refusals).containsExactly(Refusal.SEQUENCE_GAP);
+        assertThat(status(0).leaderChanges()).isZero();
+    }
+
+    @Test
+    void aWipedMemberAbstainsThenVotesAndLeadsAgain() {
+        group.createPartitions(PARTITIONS.size());
+        publish(0);
+        List<Integer> ledAtFirst = status(0).ledBy();
+        group.wipeAndRestart(2);
+        group.runUntil(() -> status(2).standing() == Standing.CURRENT);
+        assertThat(status(2).abstaining()).isGreaterThan(PARTITIONS.size() / 2);
+        assertThat(group.hosts.get(2).height(PARTITIONS.getLast())).isEqualTo(1);
+
+        assertThat(group.runUntil(() -> status(2).abstaining() == 0)).isLessThan(2 * SECOND);
+        group.runUntil(() -> status(0).ledBy().equals(ledAtFirst));
+        group.hosts.get(4).isUp = false;
+        group.hosts.get(6).isUp = false;
+        publish(1);
+    }
+
+    /** Returns how long it took until every live member had certified the slices. */
+    private long publish(long sequence) {
+        group.submit(0, 0, sequence, PARTITIONS, new byte[100]);
+        return group.runUntil(() -> group.hosts.stream()
+                .filter(host -> host.isUp)
+                .allMatch(host -> PARTITIONS.stream().allMatch(id -> host.height(id) == sequence + 1)));
+    }
+
+    private ReplicaStatus status(int member) {
+        return group.hosts.get(member).replica.status();
+    }
+}
