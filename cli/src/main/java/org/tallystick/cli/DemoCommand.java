@@ -1,0 +1,47 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LocalExchange;
+import picocli.CommandLine.Command;
+
+@Command(name = "demo", description = "Take a guided tour on seven real node processes. It cleans up after itself.")
+final class DemoCommand implements Callable<Integer> {
+    private static final int MEMBERS = 7;
+
+    /** The tour is over before the optimizing compiler would pay off, and seven of them would crowd a laptop. */
+    private static final List<String> SHORT_LIVED = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+
+    @Override
+    public Integer call() throws IOException {
+        Path folder = Files.createTempDirectory("tallystick-demo-");
+        var exchange = new LocalExchange(
+                Founding.onLoopback(folder, MEMBERS), Launch.standard().withJvmOptions(SHORT_LIVED));
+        // As a hook, so that it also runs after a failure or Ctrl-C.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(exchange, folder)));
+        try (var tour = new Tour(exchange)) {
+            tour.run();
+        } catch (IllegalStateException e) {
+            throw new CommandException(e.getMessage());
+        }
+        return 0;
+    }
+
+    private static void cleanUp(LocalExchange exchange, Path folder) {
+        exchange.killAll();
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            System.err.println("Please delete " + folder + " yourself: " + CommandException.describe(e));
+        }
+    }
+}

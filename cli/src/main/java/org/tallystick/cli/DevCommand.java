@@ -1,0 +1,123 @@
+package org.tallystick.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "dev", description = "Start, or restart, a local exchange in the foreground. Ctrl-C stops it.")
+final class DevCommand implements Callable<Integer> {
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            required = true,
+            description = "Holds the keys, data and logs. A new exchange is founded if there is none.")
+    private Path dir = Path.of("");
+
+    @Option(names = "--members", paramLabel = "N", description = "For a new exchange: 4 to 31. Default: 7.")
+    private @Nullable Integer members;
+
+    private volatile boolean isStopping;
+    private volatile int exitCode;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (members != null && (members < Group.MIN_SIZE || members > Group.MAX_SIZE)) {
+            throw new CommandException("An exchange needs 4 to 31 members.");
+        }
+        Files.createDirectories(dir);
+        // Without the lock, a second run would take the first one's nodes for its own, and say that it is ready.
+        try (FileChannel lock = FileChannel.open(dir.resolve("dev.lock"), CREATE, WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new CommandException(
+                        "Another `tally dev` is already running in " + dir + ". Use that one, or stop it first.");
+            }
+            var exchange = new LocalExchange(openOrFound(), Launch.standard());
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(exchange)));
+            try {
+                start(exchange);
+                watch(exchange);
+                return 0;
+            } finally {
+                // Only a signal ends this command well.
+                exitCode = isStopping ? 0 : 1;
+            }
+        }
+    }
+
+    private ExchangeFolder openOrFound() {
+        if (!ExchangeFolder.exists(dir)) {
+            System.err.println("Founding an exchange in " + dir + ".");
+            return Founding.onLoopback(dir, members == null ? 7 : members);
+        }
+        ExchangeFolder folder = ExchangeFolder.open(dir);
+        if (members != null && members != folder.size()) {
+            throw new CommandException("The exchange in " + dir + " has " + folder.size() + " members, not " + members
+                    + ". Leave out --members, or choose another folder.");
+        }
+        return folder;
+    }
+
+    private void start(LocalExchange exchange) {
+        ExchangeFolder folder = exchange.folder();
+        System.err.println("Starting " + folder.size() + " nodes.");
+        try {
+            exchange.startAll();
+        } catch (IllegalStateException e) {
+            throw new CommandException(e.getMessage());
+        }
+        for (int member = 0; member < folder.size(); member++) {
+            LocalNode node = exchange.node(member);
+            System.err.printf(
+                    "  %-14s %s  pid %s%n",
+                    node.name(),
+                    folder.roster().group(0).node(member).clientAddress(),
+                    node.process().map(process -> Long.toString(process.pid())).orElse("none"));
+        }
+        System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
+                + folder.profileFile());
+    }
+
+    /** A node that ends is not restarted: people kill them on purpose, to see what happens. */
+    private void watch(LocalExchange exchange) throws InterruptedException {
+        int[] reported = new int[exchange.nodes().size()];
+        while (true) {
+            Thread.sleep(WATCH_INTERVAL);
+            for (int member = 0; member < reported.length; member++) {
+                List<String> exits = exchange.node(member).unexpectedExits();
+                if (!isStopping && exits.size() > reported[member]) {
+                    reported[member] = exits.size();
+                    System.err.println(exits.getLast() + "\nTo bring it back: ./tally node "
+                            + exchange.folder().configFile(member));
+                }
+            }
+        }
+    }
+
+    private void stop(LocalExchange exchange) {
+        isStopping = true;
+        exchange.close();
+        if (exitCode == 0) {
+            System.err.println("Stopped. The same command starts this exchange again.");
+            // The JVM would report the signal as a failure.
+            Runtime.getRuntime().halt(0);
+        }
+    }
+}

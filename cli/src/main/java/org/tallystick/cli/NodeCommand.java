@@ -1,0 +1,20 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import org.tallystick.node.NodeMain;
+import org.tallystick.node.Wiring;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "node", description = "Run one member's node in the foreground, until SIGTERM.")
+final class NodeCommand implements Runnable {
+    @Parameters(
+            paramLabel = "CONFIG",
+            description = "The node's configuration: see docs/node.md. `tally dev` writes DIR/MEMBER/node.json.")
+    private Path config = Path.of("");
+
+    @Override
+    public void run() {
+        NodeMain.run(config, _ -> Wiring.DIRECT);
+    }
+}

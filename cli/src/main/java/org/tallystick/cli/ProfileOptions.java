@@ -1,0 +1,72 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.ClientProfile;
+import picocli.CommandLine.Option;
+
+/** How the client commands find their exchange. */
+final class ProfileOptions {
+    @Option(
+            names = "--profile",
+            paramLabel = "FILE",
+            defaultValue = "${env:TALLY_PROFILE}",
+            description = "The app's credential and exchange. Default: TALLY_PROFILE from the environment.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--only-member",
+            paramLabel = "NAME",
+            description = "Talk to this member's node and no other. All that it says is still verified.")
+    private @Nullable String onlyMember;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            converter = Seconds.class,
+            description = "How long to wait for an answer or an acknowledgement. Default: 30.")
+    private Duration timeout = Duration.ofSeconds(30);
+
+    Duration timeout() {
+        return timeout;
+    }
+
+    /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
+    TallyClient connect() {
+        if (file == null || file.toString().isEmpty()) {
+            throw new CommandException("""
+                    No profile was given. Pass --profile FILE, or set TALLY_PROFILE.
+                    To try Tallystick, run `./tally dev --dir DIR`, which writes DIR/client.profile.""");
+        }
+        ClientProfile profile = ClientProfile.read(file);
+        Roster roster = profile.roster();
+        ClientOptions options = ClientOptions.DEFAULT
+                .withHome(profile.home())
+                .withRequestTimeout(timeout)
+                .withListener(new MemberNotices(roster));
+        if (onlyMember != null) {
+            options = options.withOnlyMember(memberNamed(roster, onlyMember));
+        }
+        return TallyClient.connect(identityOf(profile), options);
+    }
+
+    static Identity identityOf(ClientProfile profile) {
+        return new Identity(profile.roster(), profile.credential(), profile.keys());
+    }
+
+    private static int memberNamed(Roster roster, String name) {
+        List<String> names = roster.members().stream().map(Member::name).toList();
+        if (!names.contains(name)) {
+            throw new CommandException("The exchange " + roster.name() + " has no member " + name + ". Its members are "
+                    + String.join(", ", names) + ".");
+        }
+        return names.indexOf(name);
+    }
+}

@@ -1,0 +1,158 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Header;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.governance.Topic;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "publish", description = "Publish each line of stdin, and exit 0 once all are acknowledged.")
+final class PublishCommand implements Callable<Integer> {
+    private static final int MAX_UNREPORTED_LINES = 65_536;
+
+    @Parameters(paramLabel = "TOPIC")
+    private String topicName = "";
+
+    @Option(
+            names = "--partition",
+            paramLabel = "P",
+            description = "Default: chosen by the key, or spread if there is none. Order is kept within a partition.")
+    private @Nullable Integer partition;
+
+    @Option(names = "--key", paramLabel = "TEXT", description = "The key of every message.")
+    private @Nullable String key;
+
+    @Option(names = "--header", paramLabel = "NAME=VALUE", description = "A header for every message. May be repeated.")
+    private Map<String, String> headers = new LinkedHashMap<>();
+
+    @Option(
+            names = "--receipts",
+            paramLabel = "DIR",
+            description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt.")
+    private @Nullable Path receipts;
+
+    @Option(names = "--compression", paramLabel = "KIND", description = "none (the default), lz4 or zstd.")
+    private Compression compression = Compression.NONE;
+
+    // Two processes with one instance would fence each other, and a profile may be in use on several machines.
+    @Option(
+            names = "--instance",
+            paramLabel = "N",
+            description = "Publish as this instance of the app, going on from its sequence numbers and fencing any"
+                    + " other process that uses it. Default: a new one, so that runs never disturb each other.")
+    private int instance = new SecureRandom().nextInt(1 << 20, Integer.MAX_VALUE);
+
+    @Mixin
+    private ProfileOptions profile = new ProfileOptions();
+
+    /** One entry for each line, in order, and then an empty one. */
+    private final BlockingQueue<Optional<CompletableFuture<Receipt>>> outcomes =
+            new ArrayBlockingQueue<>(MAX_UNREPORTED_LINES);
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (instance < 0) {
+            throw new CommandException("An instance is a number from 0 up.");
+        }
+        if (receipts != null) {
+            Files.createDirectories(receipts);
+        }
+        try (TallyClient client = profile.connect()) {
+            Topic topic = Topics.find(client, topicName, partition);
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT
+                    .withInstance(instance)
+                    .withCompression(compression)
+                    .withDeliveryTimeout(profile.timeout()));
+            // On a thread of its own, so that a failure is reported even while stdin is silent.
+            Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher));
+            long acknowledged = awaitOutcomes(topic);
+            System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
+            return 0;
+        }
+    }
+
+    private void sendLines(Publisher publisher) {
+        try {
+            try {
+                var lines = new Lines(System.in, Content.MAX_VALUE_BYTES);
+                for (byte[] line = lines.next(); line != null; line = lines.next()) {
+                    outcomes.put(Optional.of(publisher.send(messageOf(line))));
+                }
+                outcomes.put(Optional.empty());
+            } catch (IOException | RuntimeException e) {
+                outcomes.put(Optional.of(CompletableFuture.failedFuture(e)));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private OutgoingMessage messageOf(byte[] line) {
+        OutgoingMessage message = OutgoingMessage.of(topicName, line);
+        if (partition != null) {
+            message = message.withPartition(partition);
+        }
+        if (key != null) {
+            message = message.withKey(key.getBytes(StandardCharsets.UTF_8));
+        }
+        for (Map.Entry<String, String> header : headers.entrySet()) {
+            message = message.withHeader(Header.of(header.getKey(), header.getValue()));
+        }
+        return message;
+    }
+
+    private long awaitOutcomes(Topic topic) throws InterruptedException {
+        long acknowledged = 0;
+        for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
+            try {
+                Receipt receipt = next.get().join();
+                acknowledged++;
+                save(receipt, topic);
+            } catch (CompletionException e) {
+                throw new CommandException("Line " + (acknowledged + 1) + " was not acknowledged. "
+                        + Tally.unwrap(e).getMessage() + "\n" + progress(acknowledged));
+            } catch (IOException e) {
+                throw new CommandException("The receipt for line " + acknowledged + " could not be saved: "
+                        + CommandException.describe(e) + "\n" + progress(acknowledged));
+            }
+        }
+        return acknowledged;
+    }
+
+    private String progress(long acknowledged) {
+        boolean sentMore = outcomes.stream().anyMatch(Optional::isPresent);
+        return Text.count(acknowledged, "line") + " had been acknowledged."
+                + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
+    }
+
+    private void save(Receipt receipt, Topic topic) throws IOException {
+        if (receipts != null) {
+            // A topic's name may be as long as a file's.
+            String name = topicName.substring(0, Math.min(topicName.length(), 200));
+            int index = receipt.partitionId() - topic.firstPartition();
+            Files.write(receipts.resolve(name + "-" + index + "-" + receipt.offset() + ".receipt"), receipt.encode());
+        }
+    }
+}

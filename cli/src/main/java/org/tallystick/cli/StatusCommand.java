@@ -1,0 +1,96 @@
+package org.tallystick.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show what each node says about itself. Exits 1 if publishing cannot work.")
+final class StatusCommand implements Callable<Integer> {
+    @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
+    private boolean json;
+
+    @Mixin
+    private ProfileOptions profile = new ProfileOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        try (TallyClient client = profile.connect()) {
+            Roster roster = client.roster();
+            List<MemberStatus> nodes = client.status(false).join();
+            if (json) {
+                System.out.println(
+                        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(nodes));
+            } else {
+                printTable(roster, nodes);
+            }
+            boolean canPublish = true;
+            for (int group = 0; group < roster.groups().size(); group++) {
+                canPublish &= judge(roster, group, nodes);
+            }
+            return canPublish ? 0 : 1;
+        }
+    }
+
+    private static void printTable(Roster roster, List<MemberStatus> nodes) {
+        var table = new Table(
+                "MEMBER",
+                "GROUP",
+                "ADDRESS",
+                "STANDING",
+                "PEERS",
+                "PARTITIONS",
+                "LEADS",
+                "NOT VOTING",
+                "LEADER CHANGES",
+                "CLIENTS");
+        for (MemberStatus node : nodes) {
+            Address address = roster.group(node.group()).node(node.member()).clientAddress();
+            NodeStatus status = node.status();
+            if (status == null) {
+                table.add(node.memberName(), node.group(), address, "no answer");
+                continue;
+            }
+            // The lists are one member's word, and may be of any length.
+            long peers = IntStream.range(0, status.alive().size())
+                    .filter(member -> member != node.member() && status.alive().get(member))
+                    .count();
+            table.add(
+                    node.memberName(),
+                    node.group(),
+                    address,
+                    status.standing().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    peers + "/" + (roster.members().size() - 1),
+                    status.partitions(),
+                    node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
+                    status.abstaining(),
+                    status.leaderChanges(),
+                    status.counters().getOrDefault("clients.connections", 0L));
+        }
+        table.print();
+    }
+
+    private static boolean judge(Roster roster, int group, List<MemberStatus> nodes) {
+        long current = nodes.stream()
+                .filter(node -> node.group() == group)
+                .map(MemberStatus::status)
+                .filter(status -> status != null && status.standing() == Standing.CURRENT)
+                .count();
+        int quorum = roster.group(group).quorum();
+        System.err.println((roster.groups().size() > 1 ? "Group " + group + ": " : "") + current + " of "
+                + roster.members().size() + " members are current, and publishing needs " + quorum + "."
+                + (current >= quorum ? "" : " No acknowledged message is lost. Start the missing nodes."));
+        return current >= quorum;
+    }
+}
