@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
@@ -37,10 +38,16 @@ import org.tallystick.ledger.proof.Leaf;
  */
 public final class Spammer {
     private static final int PARTITIONS_PER_MESSAGE = 64;
+    /**
+     * A victim stops reading a lane for a moment after a bad signature. A steady stream on the votes' lane would silence
+     * the liar's own heartbeats and its well-signed flood, so there the bad ones come in bursts.
+     */
+    private static final int VOLLEYS_PER_BURST = 100;
 
     private final Liar liar;
     private final Forger forger;
     private final Map<Integer, Long> views = new ConcurrentHashMap<>();
+    private final AtomicLong volleys = new AtomicLong();
     private volatile int highestPartition;
     private volatile Statement.Progress progress = new Statement.Progress(0, 0);
     private volatile @Nullable Submission sample;
@@ -68,7 +75,7 @@ public final class Spammer {
         }
     }
 
-    /** One of each kind of message. Every volley is new, so that no cache of signatures helps the victim. */
+    /** Each kind of message. Every volley is new, so that no cache of signatures helps the victim. */
     public List<PeerMessage> volley() {
         List<Integer> partitions = ThreadLocalRandom.current()
                 .ints(PARTITIONS_PER_MESSAGE, 0, highestPartition + 1)
@@ -76,6 +83,9 @@ public final class Spammer {
                 .toList();
         var volley = new ArrayList<PeerMessage>(wellSigned(partitions));
         volley.addAll(badlySigned(partitions));
+        if (volleys.getAndIncrement() % VOLLEYS_PER_BURST == 0) {
+            IntStream.range(0, VOLLEYS_PER_BURST).forEach(_ -> volley.add(badEnvelope()));
+        }
         return volley;
     }
 
@@ -93,10 +103,7 @@ public final class Spammer {
     private List<PeerMessage> badlySigned(List<Integer> partitions) {
         Seat seat = liar.seat();
         int partition = partitions.getFirst();
-        // Its own signature, but made for another seat: only the full check of the signature shows it to be wrong.
-        Envelope wrong = Envelope.sign(
-                seat.roster(), seat.groupId() + 1, liar.member(), liar.keys().get(liar.member()), demands(partitions));
-        var messages = new ArrayList<PeerMessage>(List.of(wrong, new NewViews(List.of(coup(partition)))));
+        var messages = new ArrayList<PeerMessage>(List.of(new NewViews(List.of(coup(partition)))));
         Submission real = sample;
         if (real != null) {
             byte[] record = new byte[64];
@@ -110,6 +117,14 @@ public final class Spammer {
             messages.add(new HistoryReply(ThreadLocalRandom.current().nextLong(), List.of(range)));
         }
         return messages;
+    }
+
+    /** Its own signature, but made for another seat: only the full check shows it to be wrong. */
+    private Envelope badEnvelope() {
+        var salt = new Statement.Progress(0, ThreadLocalRandom.current().nextLong());
+        Seat seat = liar.seat();
+        return Envelope.sign(
+                seat.roster(), seat.groupId() + 1, liar.member(), liar.keys().get(liar.member()), List.of(salt));
     }
 
     private List<Statement> demands(List<Integer> partitions) {

@@ -1,0 +1,149 @@
+package org.tallystick.adversary.lies;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.Fault;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+
+/** A lie that fails to decode, or a rival that is plainly invalid, would test nothing. */
+class LiesTest {
+    private static final int LED_BY_MEMBER_1 = 1;
+    private static final List<Integer> HONEST = List.of(0, 2, 3, 4, 5);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void everyForgedRangeDecodesAndFailsVerification() throws Exception {
+        var cast = new Cast(folder);
+        var forger = new Forger(cast.liar(1, Fault.TAMPER));
+        Batch first = cast.firstBatch(3);
+        ChainHead genesis = ChainHead.genesis(cast.roster.exchange(), 3);
+
+        for (List<Batch> batches : List.of(List.of(first), List.of(first, cast.batchAfter(first.head())))) {
+            CertifiedRange truth = cast.certified(batches);
+            cast.verifier().verifyAfter(genesis, truth);
+            for (Forger.Edit edit : Forger.Edit.values()) {
+                for (Forger.Cover cover : Forger.Cover.values()) {
+                    CertifiedRange forged =
+                            ByteReader.decode(forger.forge(truth, edit, cover).encode(), CertifiedRange::read);
+                    assertThatThrownBy(() -> cast.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
+                            .isInstanceOf(InvalidProofException.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aLiarsOnlyCertificateHasNoFlawButTheNumberOfItsSigners() throws Exception {
+        var cast = new Cast(folder);
+        CertifiedRange truth = cast.certified(List.of(cast.firstBatch(3)));
+
+        CertifiedRange forged =
+                new Forger(cast.liar(1, Fault.TAMPER)).forge(truth, Forger.Edit.ALTER_RECORD, Forger.Cover.LIARS_ONLY);
+
+        assertThatThrownBy(() -> cast.verifier().verify(forged)).hasMessageContaining("too few");
+        assertThat(forged.certificate().votes()).extracting(SignedVote::signer).containsExactly(1, 6);
+        var bundle = new Bundle(List.of(Leaf.of(0, forged.last())));
+        for (SignedVote vote : forged.certificate().votes()) {
+            cast.verifier().verifyEndorsement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.endorsement());
+        }
+    }
+
+    @Test
+    void twoLiarsBackTheSameValidRivalBeforeTheSameMembers() throws Exception {
+        var cast = new Cast(folder);
+        var leader = new Equivocator(cast.liar(1, Fault.EQUIVOCATE));
+        var accomplice = new Equivocator(cast.liar(6, Fault.EQUIVOCATE));
+        Proposal truth = cast.proposal(cast.firstBatch(LED_BY_MEMBER_1));
+        var prepare = new Statement.Vote(Phase.PREPARE, truth.bundle().id(), LeafSet.ALL);
+        accomplice.overhear(truth);
+
+        var heard = new HashSet<Digest>();
+        for (int peer : HONEST) {
+            Proposal told = leader.retell(peer, truth);
+            Batch batch = told.entries().getFirst().batch();
+            heard.add(batch.hash());
+            assertThat(cast.inspector(peer).inspect(1, told).admitted().get(0)).isTrue();
+            assertThat(ChainHead.genesis(cast.roster.exchange(), LED_BY_MEMBER_1)
+                            .isFollowedBy(batch.header()))
+                    .isTrue();
+            for (Envelope votes : List.of(
+                    leader.retell(peer, cast.envelope(1, prepare)),
+                    accomplice.retell(peer, cast.envelope(6, prepare)))) {
+                cast.inspector(peer).inspect(votes.signer(), votes);
+                assertThat(votes.statements())
+                        .contains(
+                                new Statement.Vote(Phase.PREPARE, told.bundle().id(), LeafSet.ALL));
+            }
+        }
+        assertThat(heard).hasSize(2);
+    }
+
+    @Test
+    void spamHasWellSignedDemandsAndABadSignatureForEveryLane() throws Exception {
+        var cast = new Cast(folder);
+        var spammer = new Spammer(cast.liar(1, Fault.SPAM));
+        spammer.overhear(cast.proposal(cast.firstBatch(3)));
+
+        var accepted = new ArrayList<PeerMessage>();
+        var rejectedOn = EnumSet.noneOf(Lane.class);
+        for (PeerMessage message : spammer.volley()) {
+            try {
+                accepted.add(cast.inspector(0)
+                        .inspect(1, ByteReader.decode(message.encode(), PeerMessage::read))
+                        .message());
+            } catch (InvalidProofException e) {
+                rejectedOn.add(message.lane());
+            }
+        }
+
+        assertThat(rejectedOn).containsExactly(Lane.values());
+        assertThat(accepted).hasAtLeastOneElementOfType(Rejoin.class);
+        assertThat(((Envelope) accepted.getFirst()).statements())
+                .hasAtLeastOneElementOfType(Statement.AskView.class)
+                .hasAtLeastOneElementOfType(Statement.Report.class);
+    }
+
+    @Test
+    void aStaleMemberRepeatsWhatItLastShowed() throws Exception {
+        Liar liar = new Cast(folder).liar(1, Fault.SPAM);
+        var lies = new ClientLies(liar, _ -> {});
+        var before = new ToClient.Heads(1, List.of(new PartitionHeight(3, 10)));
+        assertThat(lies.onAnswer(before)).isEqualTo(before);
+
+        liar.switches().set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
+
+        assertThat(lies.onAnswer(new ToClient.Heads(1, List.of(new PartitionHeight(3, 25)))))
+                .isEqualTo(before);
+        assertThat(lies.onAnswer(new ToClient.Pong(2))).isEqualTo(new ToClient.Pong(2));
+        assertThat(liar.switches().fired(Fault.STALE)).isEqualTo(1);
+    }
+}
