@@ -1,0 +1,108 @@
+package org.tallystick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.Succession;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
+
+/** Whole exchanges on real processes, of sizes other than the usual seven. */
+class LocalExchangeTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 10})
+    void anExchangeCarriesOnWithoutFMembersAndRefusesWithoutOneMore(int members) throws InvalidProofException {
+        try (var exchange = LocalExchange.start(folder, members)) {
+            var app = new TestApp(exchange.folder());
+            int partition = app.createTopic(0, "releases", 1);
+            int last = members - 1;
+            assertThat(app.publish(0, app.slice(partition, 0, "with all"))).isZero();
+            assertThat(app.read(0, partition, 1)).containsExactly("with all");
+
+            int maxFaulty = exchange.roster().group(0).maxFaulty();
+            assertThat(Succession.leader(partition, 0, members)).isEqualTo(1);
+            IntStream.rangeClosed(1, maxFaulty)
+                    .forEach(member -> exchange.node(member).kill());
+            assertThat(app.publish(0, app.slice(partition, 1, "without the leader")))
+                    .isOne();
+            awaitTopic(exchange, last);
+            assertThat(app.read(last, partition, 2)).containsExactly("with all", "without the leader");
+
+            exchange.node(maxFaulty + 1).kill();
+            exchange.await(last, "cut off", status -> status.standing() == Standing.CUT_OFF);
+            try (RawLink link = app.connect(last)) {
+                link.send(new ToNode.Publish(List.of(app.slice(partition, 2, "without a quorum"))));
+                assertThat(link.await(ToClient.Refused.class).reason()).isEqualTo(Refusal.UNAVAILABLE);
+            }
+            assertThat(app.read(last, partition, 2)).hasSize(2);
+            assertThat(exchange.unexpectedExits()).isEmpty();
+        }
+    }
+
+    @Test
+    void aFullDiskStopsItsNodeWithAClearErrorAndLosesNothing() throws Exception {
+        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
+            LocalNode victim = exchange.node(2);
+            Path isFull = folder.resolve("full");
+            victim.start(Launch.standard().withMain(NodeWithSmallDisk.class, isFull.toString()));
+            exchange.startAll();
+            var app = new TestApp(exchange.folder());
+            int partition = app.createTopic(0, "releases", 1);
+            app.publish(2, app.slice(partition, 0, "before"));
+            Process process = victim.process().orElseThrow();
+
+            Files.createFile(isFull);
+            app.publish(0, app.slice(partition, 1, "meanwhile"));
+            assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
+            assertThat(process.exitValue()).isEqualTo(NodeMain.EXIT_FAILED);
+            assertThat(victim.log()).contains("No space left on device").doesNotContain("internal error");
+
+            Files.delete(isFull);
+            victim.start();
+            exchange.awaitCurrent(2);
+            assertThat(app.read(2, partition, 2)).containsExactly("before", "meanwhile");
+        }
+    }
+
+    @Test
+    void sigtermStopsANodeCleanlyAndAloneItServesWhatItHolds() throws InvalidProofException {
+        try (var exchange = LocalExchange.start(folder, 4)) {
+            var app = new TestApp(exchange.folder());
+            int partition = app.createTopic(0, "releases", 1);
+            app.publish(0, app.slice(partition, 0, "kept"));
+            // A later acknowledgement shows that the first certificate has been synced.
+            app.publish(0, app.slice(partition, 1, "later"));
+            app.publish(0, app.slice(partition, 2, "last"));
+
+            for (LocalNode node : exchange.nodes()) {
+                node.stop();
+                assertThat(node.log()).contains("Stopped cleanly.").doesNotContain("ERROR");
+            }
+            exchange.node(0).start();
+            exchange.await(0, "cut off", status -> status.standing() == Standing.CUT_OFF);
+            assertThat(app.read(0, partition, 1)).startsWith("kept");
+        }
+    }
+
+    private static void awaitTopic(LocalExchange exchange, int member) {
+        exchange.await(member, "aware of the topic", status -> status.governanceHeight() > 0);
+    }
+}

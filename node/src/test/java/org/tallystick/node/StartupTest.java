@@ -1,0 +1,150 @@
+package org.tallystick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.transport.config.KeyFile;
+
+/** What an operator sees when a node cannot start, and what becomes of nodes whose parent dies. */
+class StartupTest {
+    private final LocalExchange exchange;
+    private final ExchangeFolder files;
+
+    StartupTest(@TempDir Path folder) {
+        files = Founding.onLoopback(folder, 4);
+        exchange = new LocalExchange(files, Launch.standard());
+    }
+
+    @AfterEach
+    void stop() {
+        exchange.close();
+    }
+
+    @Test
+    void aBadSettingEndsTheProcessWithItsNameAndNoTrace() throws IOException {
+        configure("\"maxClients\": -1");
+
+        assertThat(failureToStart(NodeMain.EXIT_MISCONFIGURED))
+                .contains("node.json", "\"maxClients\" must be a whole number");
+        assertThat(files.dataFolder(0)).doesNotExist();
+    }
+
+    @Test
+    void aMistypedSettingIsNotIgnored() throws IOException {
+        configure("\"threads\": {\"client\": 2}");
+        assertThatThrownBy(() -> NodeConfig.read(files.configFile(0)))
+                .hasMessageContaining("\"threads.client\" is not a setting");
+    }
+
+    @Test
+    void anotherMembersKeyIsCaught() {
+        KeyFile.write(files.keyFile(0), KeyFile.read(files.keyFile(1)));
+        assertThatThrownBy(() -> NodeConfig.read(files.configFile(0)))
+                .hasMessageContaining("not the one the roster lists for customs");
+    }
+
+    @Test
+    void aPortInUseIsNamed() throws IOException {
+        int port = files.roster().group(0).node(0).clientAddress().port();
+        try (var squatter = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(failureToStart(NodeMain.EXIT_MISCONFIGURED))
+                    .contains("Cannot listen for clients on 127.0.0.1:" + squatter.getLocalPort(), "in use");
+        }
+    }
+
+    @Test
+    void clientsBeyondTheLimitAreRefusedAndTheRestServed() throws IOException {
+        configure("\"maxClients\": 3");
+        exchange.node(0).start();
+        exchange.await(0, "reachable", _ -> true);
+        var app = new TestApp(files);
+        var served = new ArrayList<RawLink>();
+        // The status query's connection may still be closing, so an attempt can be refused early.
+        for (int attempt = 0; attempt < 1000 && served.size() < 3; attempt++) {
+            RawLink link = app.connect(0);
+            if (link.trySend(new ToNode.Ping(1))) {
+                served.add(link);
+            }
+        }
+
+        assertThat(app.connect(0).awaitClose()).hasMessageContaining("limit of 3 connections");
+        assertThat(served).hasSize(3).allSatisfy(link -> link.await(ToClient.Pong.class));
+    }
+
+    @Test
+    void aPausedNodeDiesWithAParentThatIsKilled() throws Exception {
+        Process parent = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Parent.class.getName(),
+                        files.path().toString())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        int port = files.roster().group(0).node(0).clientAddress().port();
+        try {
+            assertThat(parent.inputReader().readLine()).isEqualTo("paused");
+            assertThat(isFree(port)).isFalse();
+        } finally {
+            parent.destroyForcibly().waitFor();
+        }
+
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (!isFree(port)) {
+            assertThat(deadline - System.nanoTime())
+                    .as("time left for the orphan to die")
+                    .isPositive();
+            Thread.sleep(20);
+        }
+    }
+
+    /** Starts one node, pauses it, and waits to be killed. */
+    static final class Parent {
+        private Parent() {}
+
+        public static void main(String[] args) throws IOException {
+            try (var exchange = new LocalExchange(ExchangeFolder.open(Path.of(args[0])), Launch.standard())) {
+                exchange.node(0).start();
+                exchange.await(0, "reachable", _ -> true);
+                exchange.node(0).pause();
+                System.out.println("paused");
+                System.in.readAllBytes();
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException inUse) {
+            return false;
+        }
+    }
+
+    private String failureToStart(int exitCode) {
+        exchange.node(0).start();
+        assertThatThrownBy(() -> exchange.awaitCurrent(0)).hasMessageContaining("ended with code " + exitCode);
+        return assertThat(exchange.node(0).log()).doesNotContain("\tat ").actual();
+    }
+
+    private void configure(String setting) throws IOException {
+        Path file = files.configFile(0);
+        Files.writeString(file, "{" + setting + "," + Files.readString(file).substring(1));
+    }
+}
