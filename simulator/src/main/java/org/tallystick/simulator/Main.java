@@ -1,0 +1,75 @@
+package org.tallystick.simulator;
+
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine;
+
+/** {@code ./tally simulate}. */
+@Command(
+        name = "tally simulate",
+        mixinStandardHelpOptions = true,
+        description = "Runs whole exchanges under random faults and lies, and checks every promise.")
+public final class Main implements Callable<Integer> {
+    private static final Pattern SEEDS = Pattern.compile("([0-9]{1,15})(?:\\.\\.([0-9]{1,15}))?");
+
+    @Parameters(
+            paramLabel = "SEEDS",
+            defaultValue = "1..1000",
+            description = "One seed, such as 42, or a range, such as 1..10000. Default: ${DEFAULT-VALUE}.")
+    private String seeds;
+
+    @Option(names = "--threads", description = "Default: one for each core.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--trace", description = "Print all that happens. For one seed.")
+    private boolean traces;
+
+    @Option(names = "--keep-going", description = "Do not stop at the first seed that fails.")
+    private boolean keepsGoing;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Main()).execute(args));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        var range = SEEDS.matcher(seeds);
+        long first = range.matches() ? Long.parseLong(range.group(1)) : 0;
+        long last = !range.matches() ? -1 : range.group(2) == null ? first : Long.parseLong(range.group(2));
+        if (last < first || threads < 1 || (traces && last > first)) {
+            System.err.println("Give one seed or a rising range, such as 42 or 1..10000, and at least one thread."
+                    + " --trace takes one seed.");
+            return 2;
+        }
+        var scoreboard = new Scoreboard(last - first + 1);
+        var next = new AtomicLong(first);
+        Callable<Boolean> worker = () -> {
+            for (long seed = next.getAndIncrement(); seed <= last && (keepsGoing || !scoreboard.hasFailures()); seed = next.getAndIncrement()) {
+                scoreboard.add(run(seed));
+            }
+            return true;
+        };
+        try (var pool = Executors.newFixedThreadPool(threads)) {
+            for (Future<Boolean> done : pool.invokeAll(Collections.nCopies(threads, worker))) {
+                done.get();
+            }
+        }
+        scoreboard.printSummary();
+        return scoreboard.hasFailures() ? 1 : 0;
+    }
+
+    private Simulation.Outcome run(long seed) {
+        try {
+            return Simulation.run(seed, traces ? System.out::println : null);
+        } catch (RuntimeException e) {
+            throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
+        }
+    }
+}

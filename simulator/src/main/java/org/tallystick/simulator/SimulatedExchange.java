@@ -1,0 +1,186 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.app.App;
+import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.lie.Conspiracy;
+import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.Network;
+import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.World;
+
+/** An exchange and its applications, with verbs to tell a story in. Every invariant is checked all the while. */
+public final class SimulatedExchange {
+    /** How long anything that must happen may take, in simulated time. */
+    public static final long PATIENCE_MICROS = 120 * World.SECOND;
+
+    private static final long LOOKING_GAP_MICROS = 20 * World.MILLISECOND;
+
+    private final Stage stage;
+    private final World world;
+    private final Conspiracy conspiracy;
+    private final List<App> apps = new ArrayList<>();
+    private int names;
+
+    /** Its machines are not started yet. */
+    public SimulatedExchange(World world, int members, Tuning tuning) {
+        this.world = world;
+        stage = Stage.of(world, members, tuning);
+        conspiracy = new Conspiracy(stage);
+        stage.founders().members().forEach(member -> new Machine(stage, member));
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public Network network() {
+        return stage.network();
+    }
+
+    public Conspiracy conspiracy() {
+        return conspiracy;
+    }
+
+    public long count(Enum<?> what) {
+        return world.coverage().of(what);
+    }
+
+    public List<Machine> machines() {
+        return network().machines();
+    }
+
+    public List<Machine> honest() {
+        return machines().stream().filter(Machine::isHonest).toList();
+    }
+
+    public Machine member(int member) {
+        return machines().get(member);
+    }
+
+    public List<App> apps() {
+        return Collections.unmodifiableList(apps);
+    }
+
+    public void startAll() {
+        machines().forEach(Machine::start);
+    }
+
+    public void cutPowerEverywhere() {
+        world.record(Fault.POWER_LOSS_EVERYWHERE, "everyone");
+        machines().forEach(Machine::cutPower);
+    }
+
+    /** Adds a second machine with the member's keys. Each runs the honest code, and knows nothing of the other. */
+    public Machine addTwinOf(int member) {
+        var twin = new Machine(stage, member);
+        conspiracy.recruit(member(member), List.of(), 0);
+        conspiracy.recruit(twin, List.of(), 0);
+        world.record(Lie.TWINS, twin);
+        return twin;
+    }
+
+    /** Asks for a topic, and calls back once it exists. */
+    public void createTopic(String name, int partitions, int home, Consumer<Topic> whenCreated) {
+        var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+        admin.use(client -> admin.whenDone(
+                client.createTopic(name, partitions),
+                creation -> {
+                    admin.kill();
+                    whenCreated.accept(creation.topic());
+                },
+                admin::onUnexpected));
+    }
+
+    public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
+        return enrolled(new PublisherApp(stage, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
+    }
+
+    public SubscriberApp subscriberAt(int home, Topic topic) {
+        return enrolled(new SubscriberApp(stage, newApp(home, "sub"), ClientOptions.DEFAULT, topic));
+    }
+
+    /** A subscriber that talks to no other member. Nobody waits for it to finish. */
+    public SubscriberApp readerOfOnly(int member, Topic topic) {
+        return new SubscriberApp(stage, newApp(member, "reader"), ClientOptions.DEFAULT.withOnlyMember(member), topic);
+    }
+
+    private Founders.App newApp(int home, String kind) {
+        return stage.founders().app(home, kind + "-" + names++);
+    }
+
+    private <A extends App> A enrolled(A app) {
+        apps.add(app);
+        return app;
+    }
+
+    public void runFor(long micros) {
+        world.runFor(micros);
+    }
+
+    /** Looks at the goal only now and then, because a look may cost more than an event. */
+    public boolean reaches(BooleanSupplier goal, long limitMicros) {
+        for (long spent = 0; spent < limitMicros && !goal.getAsBoolean(); spent += LOOKING_GAP_MICROS) {
+            world.runFor(LOOKING_GAP_MICROS);
+        }
+        return goal.getAsBoolean();
+    }
+
+    /** Runs until nothing is unfinished. Failing that within the patience, the invariant is broken. */
+    public void await(Invariant invariant, Supplier<Optional<String>> unfinished) {
+        invariant.require(
+                reaches(() -> unfinished.get().isEmpty(), PATIENCE_MICROS),
+                () -> unfinished.get().orElseThrow()
+                        + machines().stream().map(machine -> "\n  " + machine.status()).collect(Collectors.joining()));
+    }
+
+    public void runUntil(BooleanSupplier goal) {
+        await(Invariant.PROGRESS, () -> goal.getAsBoolean() ? Optional.empty() : Optional.of("the story is stuck"));
+    }
+
+    public void runUntilAppsAreDone() {
+        await(Invariant.PROGRESS, () -> apps.stream().flatMap(app -> app.unfinished().stream()).findFirst());
+    }
+
+    /** Until each of these votes everywhere, and has on its disk all that anyone has certified. */
+    public void runUntilCaughtUp(List<Machine> members) {
+        await(Invariant.P1_NOTHING_IS_LOST, () -> members.stream().flatMap(machine -> lagOf(machine).stream()).findFirst());
+        await(Invariant.PROGRESS, () -> members.stream()
+                .filter(machine -> !machine.isVoting())
+                .findFirst()
+                .map(machine -> machine + " does not vote"));
+    }
+
+    private Optional<String> lagOf(Machine machine) {
+        return stage.chronicle().partitions().stream()
+                .filter(partition -> machine.height(partition) < stage.chronicle().log(partition).size())
+                .findFirst()
+                .map(partition -> machine + " stays at height " + machine.height(partition) + " of partition " + partition);
+    }
+
+    /** The leader in the highest view that an honest member is in. */
+    public int leaderOf(int partition) {
+        long view = honest().stream()
+                .mapToLong(machine -> machine.views().getOrDefault(partition, 0L))
+                .max()
+                .orElseThrow();
+        return Succession.leader(partition, view, stage.founders().size());
+    }
+}

@@ -1,0 +1,122 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.lie.RogueApp;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.World;
+
+/** Random applications: their topics, their messages, and a publisher that cheats. */
+final class Traffic {
+    private final SimulatedExchange exchange;
+    private final World world;
+    private final Dice dice;
+    private final List<Topic> topics = new ArrayList<>();
+    private final List<PublisherApp> publishers = new ArrayList<>();
+    private final int members;
+    private final int largestBurst;
+    private final int largestPaddingBytes;
+    private int topicsAskedFor;
+    private int messages;
+
+    Traffic(SimulatedExchange exchange) {
+        this.exchange = exchange;
+        world = exchange.stage().world();
+        dice = world.dice();
+        members = exchange.stage().founders().size();
+        largestBurst = dice.oneOf(List.of(1, 4, 12));
+        largestPaddingBytes = dice.oneOf(List.of(2, 200, 6_000));
+        for (int i = dice.nextInt(1, 5); i > 0; i--) {
+            publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
+        }
+    }
+
+    void addTopic() {
+        int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
+        exchange.createTopic("topic-" + topicsAskedFor++, partitions, dice.nextInt(members), topic -> {
+            topics.add(topic);
+            for (int i = dice.nextInt(1, 3); i > 0; i--) {
+                exchange.subscriberAt(dice.nextInt(members), topic);
+            }
+        });
+    }
+
+    List<Topic> topics() {
+        return topics;
+    }
+
+    boolean hasAllTopics() {
+        return topics.size() == topicsAskedFor;
+    }
+
+    /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
+    void flow(long durationMicros, BooleanSupplier goesOn) {
+        long bursts = dice.anyScale(10, 240 / (1 + largestBurst / 3));
+        world.repeat(durationMicros / bursts, goesOn, () -> burst(anyPartition()));
+        if (dice.chance(0.3)) {
+            world.repeat(World.SECOND, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
+        }
+        if (dice.chance(0.2)) {
+            world.repeat(World.SECOND / 2, goesOn, this::cheat);
+        }
+        if (dice.chance(0.25)) {
+            world.after(dice.nextLong(durationMicros), this::addTopic);
+        }
+    }
+
+    private Optional<TopicPartition> anyPartition() {
+        return topics.isEmpty()
+                ? Optional.empty()
+                : Optional.of(dice.oneOf(topics)).map(topic -> new TopicPartition(topic.name(), dice.nextInt(topic.partitionCount())));
+    }
+
+    void burst() {
+        burst(anyPartition());
+    }
+
+    private void burst(Optional<TopicPartition> favourite) {
+        long gapMicros = dice.anyScale(20, 5 * World.MILLISECOND);
+        for (int i = dice.nextInt(largestBurst); i >= 0; i--) {
+            long delayMicros = i * gapMicros;
+            (dice.chance(0.7) ? favourite : anyPartition()).ifPresent(partition -> world.after(
+                    delayMicros, () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
+        }
+    }
+
+    private Topic topicOf(TopicPartition partition) {
+        return topics.stream().filter(topic -> topic.name().equals(partition.topic())).findFirst().orElseThrow();
+    }
+
+    void publishEverywhere() {
+        for (Topic topic : topics) {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                publish(dice.oneOf(publishers), topic, index);
+            }
+        }
+    }
+
+    Publication publishOne() {
+        return publish(dice.oneOf(publishers), topics.getFirst(), 0);
+    }
+
+    private Publication publish(PublisherApp publisher, Topic topic, int index) {
+        return publisher.publish(topic, index, "m" + messages++, (int) dice.anyScale(1, largestPaddingBytes));
+    }
+
+    private void cheat() {
+        anyPartition().map(partition -> topicOf(partition).partitionId(partition.partition())).ifPresent(partition -> {
+            RogueApp rogue = exchange.conspiracy().rogueApp();
+            if (dice.nextBoolean()) {
+                rogue.publishWithBadTags(partition, dice.nextInt(members));
+            } else {
+                rogue.publishTwoVersions(partition, dice.nextInt(members), dice.nextInt(members));
+            }
+        });
+    }
+}

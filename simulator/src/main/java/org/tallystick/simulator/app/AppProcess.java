@@ -1,0 +1,144 @@
+package org.tallystick.simulator.app;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.tallystick.client.engine.ClientEngine;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.engine.Network.Connection;
+import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.Violation;
+import org.tallystick.simulator.machine.Alarm;
+import org.tallystick.simulator.machine.ClientConnection;
+import org.tallystick.simulator.machine.Clock;
+import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.World;
+
+/** One run of an application: a client engine, its clock and its connections. */
+public final class AppProcess {
+    private final Stage stage;
+    private final Founders.App app;
+    private final Clock clock;
+    private final Alarm alarm;
+    private final ClientEngine engine;
+    private final List<ClientConnection> connections = new ArrayList<>();
+    private boolean isAlive = true;
+
+    public AppProcess(Stage stage, Founders.App app, ClientOptions options) {
+        this.stage = stage;
+        this.app = app;
+        clock = new Clock(stage.world(), 1);
+        clock.setDateError(stage.dice().nextLong(-60_000, 60_000));
+        alarm = new Alarm(stage.world(), this, this::takeTurn);
+        engine = new ClientEngine(
+                new Identity(stage.founders().roster(), app.credential(), app.keys()),
+                options.withSignatures(stage.signatures())
+                        .withRequestTimeout(Duration.ofHours(1))
+                        .withListener(this::onLeft),
+                (_, member, receiver) -> connect(member, receiver),
+                stage.dice());
+    }
+
+    /** Gives the engine an input. */
+    public void use(Consumer<ClientEngine> input) {
+        guard(() -> input.accept(engine));
+        alarm.ringWithin(stage.dice().around(200));
+    }
+
+    /** Handles a future's outcome in an event of its own, where no future can swallow a violation. */
+    public <T> void whenDone(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ClientException> onFailure) {
+        future.whenComplete((value, thrown) -> stage.world().after(0, () -> {
+            if (!isAlive) {
+                return;
+            }
+            if (thrown == null) {
+                onSuccess.accept(value);
+            } else if ((thrown instanceof ClientException ? thrown : thrown.getCause()) instanceof ClientException e) {
+                stage.world().trace(this, () -> "is told: " + e.getMessage());
+                onFailure.accept(e);
+            } else {
+                throw new Violation(Invariant.NO_CRASH, this + " failed with " + thrown, thrown);
+            }
+        }));
+    }
+
+    /** For the calls that have no true reason to fail. */
+    public void onUnexpected(ClientException failure) {
+        throw new Violation(Invariant.P6_NO_FALSE_FAILURE, this + " was told " + failure.getMessage(), failure);
+    }
+
+    private void takeTurn() {
+        guard(() -> alarm.ringWithin(clock.trueMicrosUntil(engine.finishTurn())));
+    }
+
+    private void guard(Runnable productCode) {
+        if (!isAlive) {
+            return;
+        }
+        try {
+            engine.setTime(clock.monotonicMicros(), clock.dateMillis());
+            productCode.run();
+        } catch (RuntimeException e) {
+            throw new Violation(Invariant.NO_CRASH, this + " stopped: " + e, e);
+        }
+    }
+
+    private void onLeft(MemberChange change) {
+        stage.world().trace(this, change::toString);
+        stage.world().after(0, () -> stage.auditor().apps().onMemberLeft(change));
+    }
+
+    private Connection connect(int member, Receiver receiver) {
+        var connection = new ClientConnection(stage, app.credential().app(), member, new Receiver() {
+            @Override
+            public void onMessage(ToClient message) {
+                use(_ -> receiver.onMessage(message));
+            }
+
+            @Override
+            public void onMalformed(String problem) {
+                use(_ -> receiver.onMalformed(problem));
+            }
+
+            @Override
+            public void onClosed(String reason) {
+                use(_ -> receiver.onClosed(reason));
+            }
+        });
+        connections.removeIf(ClientConnection::isClosed);
+        connections.add(connection);
+        return connection;
+    }
+
+    /** Breaks or stalls some of its connections. */
+    public void disturb() {
+        for (ClientConnection connection : stage.dice().someOf(connections, 0.7)) {
+            stage.world().record(Fault.CONNECTION_BROKEN, this);
+            if (stage.dice().nextBoolean()) {
+                connection.breakWith("connection reset");
+            } else {
+                connection.stall(stage.dice().anyScale(50 * World.MILLISECOND, 5 * World.SECOND));
+            }
+        }
+    }
+
+    /** What it has sent may still arrive. */
+    public void kill() {
+        isAlive = false;
+        connections.forEach(ClientConnection::close);
+    }
+
+    @Override
+    public String toString() {
+        return app.credential().app().name();
+    }
+}

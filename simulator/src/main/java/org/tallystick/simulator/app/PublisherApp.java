@@ -1,0 +1,126 @@
+package org.tallystick.simulator.app;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.PublisherEngine;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.invariant.AppAudit;
+import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Founders;
+
+/** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
+public final class PublisherApp implements App {
+    private final Stage stage;
+    private final AppAudit audit;
+    private final Founders.App identity;
+    private final ClientOptions options;
+    private final boolean keepsAnOutbox;
+    private final Map<Integer, List<Publication>> byPartition = new TreeMap<>();
+    private final Set<Publication> waiting = new LinkedHashSet<>();
+    private AppProcess process;
+    private @Nullable PublisherEngine engine;
+    private boolean hasForgotten;
+
+    /** @param keepsAnOutbox if so, it knows each message's sequence number, and resends under it */
+    public PublisherApp(Stage stage, Founders.App identity, ClientOptions options, boolean keepsAnOutbox) {
+        this.stage = stage;
+        this.audit = stage.auditor().apps();
+        this.identity = identity;
+        this.options = options;
+        this.keepsAnOutbox = keepsAnOutbox;
+        process = new AppProcess(stage, identity, options);
+    }
+
+    public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
+        var publication = new Publication(text, topic, partitionIndex, paddingBytes);
+        byPartition.computeIfAbsent(publication.partition(), _ -> new ArrayList<>()).add(publication);
+        send(publication, publication.message());
+        return publication;
+    }
+
+    /** Sends a message again under its first sequence number. It must get its first offset. */
+    public void resend(Publication publication) {
+        long sequence = publication.isAcknowledged()
+                ? publication.receipt().sequence()
+                : byPartition.getOrDefault(publication.partition(), List.of()).indexOf(publication);
+        send(publication, publication.message().withSequence(sequence));
+    }
+
+    public void resendAnOldMessage() {
+        List<Publication> old = byPartition.values().stream()
+                .flatMap(List::stream)
+                .filter(Publication::isAcknowledged)
+                .toList();
+        if (!old.isEmpty()) {
+            resend(stage.dice().oneOf(old));
+        }
+    }
+
+    private void send(Publication publication, OutgoingMessage message) {
+        waiting.add(publication);
+        process.use(client -> {
+            if (engine == null) {
+                engine = client.newPublisher(PublisherOptions.DEFAULT);
+            }
+            audit.onSent(engine.id(), publication.text);
+            process.whenDone(
+                    engine.send(message),
+                    receipt -> onReceipt(publication, receipt),
+                    failure -> onFailure(publication, failure));
+        });
+    }
+
+    private void onReceipt(Publication publication, Receipt receipt) {
+        stage.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
+        audit.onAcknowledged(publication.text, publication.partition(), receipt);
+        publication.receipt = receipt;
+        waiting.remove(publication);
+    }
+
+    /** A message of its earlier run may still take the sequence number. Nothing else is a reason to fail. */
+    private void onFailure(Publication publication, ClientException failure) {
+        if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
+            process.onUnexpected(failure);
+        }
+        audit.onDisowned(publication.text);
+        waiting.remove(publication);
+    }
+
+    @Override
+    public void restart() {
+        stage.world().record(Fault.APP_RESTART, process);
+        process.kill();
+        process = new AppProcess(stage, identity, options);
+        engine = null;
+        List<Publication> unacknowledged = List.copyOf(waiting);
+        waiting.clear();
+        if (keepsAnOutbox) {
+            byPartition.values().forEach(sent -> sent.stream().filter(unacknowledged::contains).forEach(this::resend));
+        } else {
+            hasForgotten |= !unacknowledged.isEmpty();
+        }
+    }
+
+    @Override
+    public AppProcess process() {
+        return process;
+    }
+
+    @Override
+    public Optional<String> unfinished() {
+        return waiting.stream().findFirst().map(first -> "'" + first.text + "' is not acknowledged in partition " + first.partition());
+    }
+}

@@ -1,0 +1,218 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** Watches every wire and disk, and throws a {@link Violation} at the first broken {@link Invariant}. */
+public final class Auditor {
+    private record Term(int partition, long view) {}
+
+    private final World world;
+    private final Chronicle chronicle;
+    private final Cast cast;
+    private final LogAudit log;
+    private final AppAudit apps;
+    private final Map<Integer, VoteAudit> votes = new HashMap<>();
+    private final List<SyncedState> synced = new ArrayList<>();
+    private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
+    private final Map<Digest, BitSet> attesters = new HashMap<>();
+    private final Set<Term> begun = new HashSet<>();
+    private final long[] highestCounterSent;
+
+    public Auditor(World world, Founders founders, Chronicle chronicle) {
+        this.world = world;
+        this.chronicle = chronicle;
+        cast = new Cast(founders);
+        log = new LogAudit(world, cast, chronicle);
+        apps = new AppAudit(world, cast);
+        founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
+        highestCounterSent = new long[founders.size()];
+    }
+
+    public Cast cast() {
+        return cast;
+    }
+
+    public AppAudit apps() {
+        return apps;
+    }
+
+    public long highestCounterSentBy(int member) {
+        return highestCounterSent[member];
+    }
+
+    /** The highest of a member's counters that the witness has on its disk. */
+    public long counterWitnessed(int witness, int member) {
+        return synced.get(witness).counterSeenFrom(member);
+    }
+
+    /** An honest member's clock would accept batches dated up to this. */
+    public void allowDate(long millis) {
+        log.allowDate(millis);
+    }
+
+    public void onSynced(int member, List<JournalRecord> records) {
+        if (cast.isHonest(member)) {
+            records.forEach(synced.get(member)::apply);
+        }
+    }
+
+    public void onDamaged(int member, RecoveredState left) {
+        synced.set(member, new SyncedState(chronicle, left));
+        votes.values().forEach(audit -> audit.onDamage(member));
+        // What others owe may have rested on this member's word.
+        heightsOwed.clear();
+    }
+
+    public void onRecovered(int member, RecoveredState recovered, boolean isDamaged) {
+        if (!cast.isHonest(member)) {
+            return;
+        }
+        recovered.partitions().forEach(partition -> log.checkRecovered(member, partition));
+        var now = new SyncedState(chronicle, recovered);
+        Optional<String> loss = synced.set(member, now).firstLossIn(now);
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
+                isDamaged || loss.isEmpty(), () -> cast.nameOf(member) + " lost " + loss.orElseThrow());
+        if (loss.isPresent()) {
+            onDamaged(member, recovered);
+        }
+        var owed = new TreeMap<Integer, Long>();
+        chronicle.partitions().forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, partition)));
+        heightsOwed.put(member, owed);
+    }
+
+    private long heightThatAnyQuorumShows(int asker, int partition) {
+        return cast.honest().stream()
+                .filter(member -> member != asker)
+                .map(member -> synced.get(member).partition(partition).certifiedHeight)
+                .sorted()
+                .toList()
+                .get(cast.honestInQuorum() - 2);
+    }
+
+    /** The member has begun to answer as current, holding these heights. */
+    public void onCurrent(int member, Map<Integer, Long> heights) {
+        heightsOwed.getOrDefault(member, Map.of()).forEach((partition, owed) -> {
+            long height = heights.getOrDefault(partition, 0L);
+            Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
+                    height >= owed,
+                    () -> cast.nameOf(member) + " is at " + height + " of " + owed + " in partition " + partition);
+        });
+    }
+
+    public void onCertified(int member, CertifiedRange range) {
+        Batch last = range.last();
+        int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
+        Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
+                cast.isQuorumWithLiars(commits),
+                () -> cast.nameOf(member) + " certified " + Describe.batch(last) + " on " + commits + " honest commits");
+        log.onCertified(member, range).forEach(apps::onCertified);
+    }
+
+    public void onSent(int member, PeerMessage message) {
+        switch (message) {
+            case Proposal proposal -> {
+                chronicle.add(proposal);
+                if (proposal.entries().size() > 1) {
+                    world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
+                }
+            }
+            case Envelope envelope when cast.isHonest(member) -> envelope.statements().stream()
+                    .sorted(Comparator.comparingInt(Auditor::causalOrder))
+                    .forEachOrdered(statement -> onStatement(member, statement));
+            case NewViews starts when cast.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
+            case LockChain chain -> {
+                chain.batches().forEach(chronicle::add);
+                world.coverage().count(Milestone.LOCK_FETCHED);
+            }
+            case HistoryReply reply when !reply.ranges().isEmpty() -> world.coverage().count(Milestone.HISTORY_FETCHED);
+            default -> {}
+        }
+    }
+
+    /** An envelope is signed at once, so its statements count as made in the order that excuses them best. */
+    private static int causalOrder(Statement statement) {
+        return statement instanceof Statement.Vote vote ? vote.phase().ordinal() : Phase.values().length;
+    }
+
+    private void onStatement(int member, Statement statement) {
+        SyncedState disk = synced.get(member);
+        switch (statement) {
+            case Statement.Vote vote -> onVote(member, vote);
+            case Statement.Report report -> {
+                requireSynced(member, disk.partition(report.partition()).view >= report.view(), statement);
+                votesOf(report.partition()).onReport(member, report);
+            }
+            case Statement.Progress progress -> {
+                requireSynced(member, disk.counter() >= progress.counter(), statement);
+                highestCounterSent[member] = progress.counter();
+            }
+            case Statement.AskView _ -> {}
+        }
+    }
+
+    private void onVote(int member, Statement.Vote vote) {
+        if (chronicle.bundle(vote.bundle()).isEmpty()) {
+            throw new IllegalStateException(cast.nameOf(member) + " voted on a bundle that the checks have not seen");
+        }
+        if (!vote.leaves().equals(LeafSet.ALL)) {
+            world.coverage().count(Milestone.VOTE_ON_PART_OF_A_BUNDLE);
+        }
+        apps.onVote(member);
+        for (Leaf leaf : chronicle.leavesOf(vote)) {
+            requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
+            votesOf(leaf.partition()).onVote(member, vote.phase(), leaf);
+            if (vote.phase() == Phase.ATTEST) {
+                attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
+            }
+        }
+    }
+
+    private void requireSynced(int member, boolean isSynced, Statement statement) {
+        Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
+                isSynced, () -> cast.nameOf(member) + " sent " + Describe.statement(statement, chronicle));
+    }
+
+    private void onNewView(int member, NewView start) {
+        if (begun.add(new Term(start.partition(), start.view()))) {
+            world.record(Milestone.VIEW_CHANGE, cast.nameOf(member));
+            long inherited = start.base().height() - chronicle.log(start.partition()).size();
+            if (inherited > 0) {
+                world.record(inherited > 1 ? Milestone.LONG_CHAIN_INHERITED : Milestone.CHAIN_INHERITED, cast.nameOf(member));
+            }
+        }
+    }
+
+    private VoteAudit votesOf(int partition) {
+        return votes.computeIfAbsent(partition, _ -> new VoteAudit(world, cast, chronicle));
+    }
+}

@@ -1,0 +1,55 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.function.Supplier;
+
+/** What must hold in every run. The P numbers are the promises of docs/promises.md. */
+public enum Invariant {
+    /** A certificate, and so an acknowledgement, has a quorum of commits on disk behind it. */
+    P1_CERTIFIED_MEANS_DURABLE,
+    /** A receipt names the offset, bytes and chain hash that the log holds. */
+    P1_RECEIPT_IS_TRUE,
+    /** In the end every honest member holds all that was certified. */
+    P1_NOTHING_IS_LOST,
+    /** All members certify the same chain, with no gaps in its heights or offsets. */
+    P2_ONE_LOG,
+    P2_PUBLISHER_ORDER,
+    /** A subscriber is given the log's next message, and nothing else. */
+    P3_SUBSCRIBER_SEES_THE_LOG,
+    P4_EXACTLY_ONCE,
+    P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM,
+    /** A member that is cut off still serves what it holds, marked as possibly stale. */
+    P5_READABLE_WHEN_CUT_OFF,
+    /** Every slice in the log was sent by its publisher. */
+    P6_NO_FORGERY,
+    /** An honest publisher's message fails only for a true reason. */
+    P6_NO_FALSE_FAILURE,
+    /** A node answers nothing about the log until it has what its peers had when it started. */
+    P7_CATCH_UP_BEFORE_ANSWERING,
+    /** Once faults stop, every message is acknowledged and delivered, whatever the liars go on doing (P6). */
+    PROGRESS,
+
+    /** An honest member's votes in a view lie on one chain, and so do all its attestations, across restarts. */
+    NO_CONFLICTING_VOTES,
+    NO_STATEMENT_BEFORE_ITS_SYNC,
+    NO_VOTE_BELOW_A_REPORTED_VIEW,
+    COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES,
+    ATTEST_FOLLOWS_A_QUORUM_OF_COMMITS,
+    /** A report shows a lock at least as high as its signer's commits. */
+    REPORT_SHOWS_THE_LOCK,
+    /** What may have been committed is covered by every vote in a later view. */
+    LOCKS_SURVIVE_VIEW_CHANGES,
+    /** An undamaged disk gives back all that was synced, and each publisher's sequence number. */
+    RECOVERY_KEEPS_WHAT_WAS_SYNCED,
+    /** A batch's date is one that an honest clock agreed to, and its governance height exists. */
+    NO_FALSE_DATE,
+    /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */
+    HONEST_MEMBERS_ARE_BELIEVED,
+    /** No input stops an honest node or client, or makes it spin. */
+    NO_CRASH;
+
+    public void require(boolean holds, Supplier<String> details) {
+        if (!holds) {
+            throw new Violation(this, details.get(), null);
+        }
+    }
+}

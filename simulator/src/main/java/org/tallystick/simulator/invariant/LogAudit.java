@@ -1,0 +1,115 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** Checks each batch as it is certified, against the one log that all must share. */
+final class LogAudit {
+    private record Lane(PublisherId publisher, int partition) {}
+
+    private final World world;
+    private final Cast cast;
+    private final Chronicle chronicle;
+    private final Map<Lane, SliceHeader> latest = new HashMap<>();
+    private long latestDateAllowed;
+
+    LogAudit(World world, Cast cast, Chronicle chronicle) {
+        this.world = world;
+        this.cast = cast;
+        this.chronicle = chronicle;
+    }
+
+    void allowDate(long millis) {
+        latestDateAllowed = Math.max(latestDateAllowed, millis);
+    }
+
+    /** Returns the batches that nobody had certified before. */
+    List<Batch> onCertified(int member, CertifiedRange range) {
+        List<Batch> log = chronicle.log(range.partition());
+        Batch parent = log.isEmpty() ? null : log.getLast();
+        var fresh = new ArrayList<Batch>();
+        for (Batch batch : range.batches()) {
+            boolean isFresh = batch.height() > log.size();
+            Invariant.P2_ONE_LOG.require(
+                    isFresh ? follows(parent, batch.header()) : chronicle.isCertified(batch.partition(), batch.height(), batch.hash()),
+                    () -> cast.nameOf(member) + " certified " + Describe.batch(batch) + ", which is not on the chain");
+            if (isFresh) {
+                checkContents(batch);
+                world.coverage().count(Milestone.BATCH_CERTIFIED);
+                chronicle.add(batch);
+                fresh.add(batch);
+                parent = batch;
+            }
+        }
+        chronicle.certify(range);
+        return fresh;
+    }
+
+    private static boolean follows(@Nullable Batch parent, BatchHeader next) {
+        if (parent == null) {
+            return next.height() == 1 && next.firstOffset() == 0;
+        }
+        BatchHeader before = parent.header();
+        return next.parent().equals(parent.hash())
+                && next.height() == before.height() + 1
+                && next.firstOffset() == before.firstOffset() + before.recordCount()
+                && next.timeMillis() >= before.timeMillis()
+                && next.governanceHeight() >= before.governanceHeight();
+    }
+
+    private void checkContents(Batch batch) {
+        Invariant.NO_FALSE_DATE.require(
+                batch.header().timeMillis() <= latestDateAllowed
+                        && batch.header().governanceHeight() <= chronicle.log(Catalog.GOVERNANCE_PARTITION).size(),
+                () -> "certified " + batch.header());
+        for (Slice slice : batch.slices()) {
+            SliceHeader header = slice.header();
+            Invariant.P6_NO_FORGERY.require(
+                    chronicle.admissionOf(slice).isPresent(), () -> Describe.slice(header) + " was never sent");
+            SliceHeader before = latest.put(new Lane(header.publisher(), header.partition()), header);
+            long expected = before == null ? 0 : before.firstSequence() + before.count();
+            Invariant.P4_EXACTLY_ONCE.require(
+                    header.firstSequence() >= expected, () -> Describe.slice(header) + " is in the log twice");
+            Invariant.P2_PUBLISHER_ORDER.require(
+                    header.firstSequence() == expected && (before == null || header.session() >= before.session()),
+                    () -> Describe.slice(header) + " is logged where number " + expected + " belongs");
+        }
+    }
+
+    void checkRecovered(int member, RecoveredPartition found) {
+        ChainHead head = found.certified();
+        if (head == null) {
+            return;
+        }
+        Invariant.P2_ONE_LOG.require(
+                chronicle.isCertified(head.partition(), head.height(), head.hash()),
+                () -> cast.nameOf(member) + " recovered " + head);
+        var expected = new HashMap<PublisherId, SequenceState>();
+        for (Batch batch : chronicle.log(head.partition()).subList(0, (int) head.height())) {
+            for (Slice slice : batch.slices()) {
+                SliceHeader header = slice.header();
+                expected.put(header.publisher(), new SequenceState(header.session(), header.firstSequence() + header.count()));
+            }
+        }
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
+                expected.equals(found.sequences()),
+                () -> cast.nameOf(member) + " recovered wrong sequence numbers for partition " + head.partition());
+    }
+}

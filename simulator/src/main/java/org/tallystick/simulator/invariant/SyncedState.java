@@ -1,0 +1,138 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.simulator.world.Chronicle;
+
+/** What one member's disk is known to hold, worked out from the records that it synced. */
+final class SyncedState {
+    static final class Partition {
+        long view;
+        long certifiedHeight;
+        @Nullable Leaf prepared;
+        @Nullable Leaf committed;
+        @Nullable Leaf lock;
+    }
+
+    private final Chronicle chronicle;
+    private final Map<Integer, Partition> partitions = new TreeMap<>();
+    private final Map<Integer, Long> witnessed = new HashMap<>();
+    private final Set<Digest> held = new HashSet<>();
+    private long counter;
+
+    SyncedState(Chronicle chronicle, RecoveredState recovered) {
+        this.chronicle = chronicle;
+        counter = recovered.counter();
+        recovered.witnessed().forEach(progress -> apply(new JournalRecord.Witnessed(progress)));
+        for (RecoveredPartition found : recovered.partitions()) {
+            Partition partition = partition(found.partition());
+            partition.view = found.view();
+            partition.certifiedHeight = found.certified() == null ? 0 : found.certified().height();
+            partition.prepared = found.prepared();
+            partition.committed = found.committed();
+            partition.lock = found.lock() == null ? null : found.lock().leaf();
+            found.held().forEach(batch -> held.add(batch.hash()));
+        }
+    }
+
+    Partition partition(int id) {
+        return partitions.computeIfAbsent(id, _ -> new Partition());
+    }
+
+    long counter() {
+        return counter;
+    }
+
+    long counterSeenFrom(int member) {
+        return witnessed.getOrDefault(member, 0L);
+    }
+
+    void apply(JournalRecord record) {
+        switch (record) {
+            case JournalRecord.Held(Batch batch) -> {
+                held.add(batch.hash());
+                chronicle.add(batch);
+            }
+            case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
+            case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
+            case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
+                indexes.stream().forEach(i -> prove(quorum.phase(), quorum.bundle().leaves().get(i)));
+            case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), proof.leaf());
+            case JournalRecord.View view -> partition(view.partition()).view = view.view();
+            case JournalRecord.Counter(long value) -> counter = value;
+            case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress.statement().counter());
+            case JournalRecord.Amnesia _ -> {}
+        }
+    }
+
+    private void prove(Phase phase, Leaf leaf) {
+        Partition partition = partition(leaf.partition());
+        if (!reaches(partition.lock, leaf)) {
+            partition.lock = leaf;
+        }
+        if (phase == Phase.ATTEST) {
+            partition.certifiedHeight = Math.max(partition.certifiedHeight, leaf.height());
+        }
+    }
+
+    static boolean reaches(@Nullable Leaf leaf, @Nullable Leaf other) {
+        return other == null || (leaf != null && !other.outranks(leaf));
+    }
+
+    boolean backs(Phase phase, Leaf leaf) {
+        Partition partition = partition(leaf.partition());
+        return switch (phase) {
+            case PREPARE -> reaches(partition.prepared, leaf) && holds(leaf);
+            case COMMIT -> reaches(partition.lock, leaf);
+            case ATTEST -> hasCommitted(leaf);
+        };
+    }
+
+    boolean hasCommitted(Leaf leaf) {
+        Leaf committed = partition(leaf.partition()).committed;
+        return hasCertified(leaf) || (committed != null && chronicle.covers(committed, leaf) && holds(leaf));
+    }
+
+    private boolean holds(Leaf leaf) {
+        return held.contains(leaf.batchHash()) || hasCertified(leaf);
+    }
+
+    private boolean hasCertified(Leaf leaf) {
+        return leaf.height() <= partition(leaf.partition()).certifiedHeight
+                && chronicle.isCertified(leaf.partition(), leaf.height(), leaf.batchHash());
+    }
+
+    /** Names something that this state holds and a later one lacks. */
+    Optional<String> firstLossIn(SyncedState later) {
+        if (later.counter < counter) {
+            return Optional.of("its counter");
+        }
+        for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
+            Partition before = entry.getValue();
+            Partition after = later.partition(entry.getKey());
+            if (after.view < before.view
+                    || after.certifiedHeight < before.certifiedHeight
+                    || !reaches(after.prepared, before.prepared)
+                    || !reaches(after.lock, before.lock)
+                    || (before.committed != null && !later.hasCommitted(before.committed))) {
+                return Optional.of("a vote, lock, view or batch of partition " + entry.getKey());
+            }
+        }
+        return Optional.empty();
+    }
+}

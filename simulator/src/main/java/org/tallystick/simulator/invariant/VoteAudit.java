@@ -1,0 +1,141 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** Checks the honest members' statements about one partition. Liars are taken to have voted for everything. */
+final class VoteAudit {
+    /** One member's highest vote in each phase and view. Its other votes there are for ancestors of these. */
+    private static final class Voter {
+        final Map<Long, Leaf> prepared = new HashMap<>();
+        final Map<Long, Leaf> committed = new HashMap<>();
+        @Nullable Leaf attested;
+        @Nullable Leaf lockOwed;
+        long reportedView;
+    }
+
+    private final Cast cast;
+    private final Chronicle chronicle;
+    private final World world;
+    private final List<Voter> voters;
+    private final NavigableMap<Long, Leaf> binding = new TreeMap<>();
+    private final NavigableMap<Long, Set<Leaf>> everPrepared = new TreeMap<>();
+    private final Set<Leaf> decided = new LinkedHashSet<>();
+
+    VoteAudit(World world, Cast cast, Chronicle chronicle) {
+        this.world = world;
+        this.cast = cast;
+        this.chronicle = chronicle;
+        voters = IntStream.range(0, cast.size()).mapToObj(_ -> new Voter()).toList();
+    }
+
+    void onVote(int member, Phase phase, Leaf leaf) {
+        Voter voter = voters.get(member);
+        Invariant.NO_VOTE_BELOW_A_REPORTED_VIEW.require(
+                phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
+                () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
+        switch (phase) {
+            case PREPARE -> onPrepare(member, voter, leaf);
+            case COMMIT -> onCommit(member, voter, leaf);
+            case ATTEST -> {
+                voter.attested = higher(member, phase, voter.attested, leaf);
+                Invariant.ATTEST_FOLLOWS_A_QUORUM_OF_COMMITS.require(
+                        isDecided(leaf), () -> describe(member, phase, leaf));
+            }
+        }
+    }
+
+    private void onPrepare(int member, Voter voter, Leaf leaf) {
+        voter.prepared.put(leaf.view(), higher(member, Phase.PREPARE, voter.prepared.get(leaf.view()), leaf));
+        Set<Leaf> inView = everPrepared.computeIfAbsent(leaf.view(), _ -> new LinkedHashSet<>());
+        if (inView.add(leaf)) {
+            binding.headMap(leaf.view()).values().forEach(lock -> requireSurvival(lock, leaf));
+            if (inView.stream().anyMatch(other -> other.height() == leaf.height() && !other.equals(leaf))) {
+                world.record(Milestone.RIVAL_BATCH_PREPARED, cast.nameOf(member));
+            }
+        }
+    }
+
+    private void onCommit(int member, Voter voter, Leaf leaf) {
+        voter.committed.put(leaf.view(), higher(member, Phase.COMMIT, voter.committed.get(leaf.view()), leaf));
+        if (!SyncedState.reaches(voter.lockOwed, leaf)) {
+            voter.lockOwed = leaf;
+        }
+        Invariant.COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES.require(
+                cast.isQuorumWithLiars(count(leaf, other -> other.prepared)),
+                () -> describe(member, Phase.COMMIT, leaf));
+        int commits = count(leaf, other -> other.committed);
+        if (cast.isQuorumWithLiars(commits)) {
+            decided.add(leaf);
+        }
+        // Had any f others been liars, their commits would now make a quorum, and no honest member could tell.
+        if (commits > cast.maxFaulty() && !SyncedState.reaches(binding.get(leaf.view()), leaf)) {
+            binding.put(leaf.view(), leaf);
+            everPrepared.tailMap(leaf.view(), false).values().stream()
+                    .flatMap(Set::stream)
+                    .forEach(later -> requireSurvival(leaf, later));
+        }
+    }
+
+    private void requireSurvival(Leaf lock, Leaf later) {
+        Invariant.LOCKS_SURVIVE_VIEW_CHANGES.require(
+                chronicle.covers(later, lock),
+                () -> "f+1 honest members committed " + Describe.leaf(lock) + ", yet one prepared " + Describe.leaf(later));
+    }
+
+    private int count(Leaf leaf, Function<Voter, Map<Long, Leaf>> votes) {
+        int count = 0;
+        for (int member : cast.honest()) {
+            Leaf highest = votes.apply(voters.get(member)).get(leaf.view());
+            count += highest != null && chronicle.covers(highest, leaf) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isDecided(Leaf leaf) {
+        return decided.contains(leaf) || decided.stream().anyMatch(other -> chronicle.covers(other, leaf));
+    }
+
+    private Leaf higher(int member, Phase phase, @Nullable Leaf earlier, Leaf leaf) {
+        if (earlier == null) {
+            return leaf;
+        }
+        Invariant.NO_CONFLICTING_VOTES.require(
+                chronicle.areOnOneChain(earlier, leaf),
+                () -> describe(member, phase, leaf) + " after " + Describe.leaf(earlier));
+        return leaf.height() > earlier.height() ? leaf : earlier;
+    }
+
+    void onReport(int member, Statement.Report report) {
+        Voter voter = voters.get(member);
+        Leaf owed = voter.lockOwed;
+        Invariant.REPORT_SHOWS_THE_LOCK.require(
+                owed == null || owed.view() >= report.view() || SyncedState.reaches(report.lock(), owed),
+                () -> cast.nameOf(member) + " reported " + Describe.leaf(report.lock()) + " after committing " + owed);
+        voter.reportedView = Math.max(voter.reportedView, report.view());
+    }
+
+    /** A damaged member may forget a lock that was never binding. Every other rule still applies to it. */
+    void onDamage(int member) {
+        voters.get(member).lockOwed = null;
+    }
+
+    private String describe(int member, Phase phase, Leaf leaf) {
+        return cast.nameOf(member) + " sent " + phase + " for " + Describe.leaf(leaf);
+    }
+}

@@ -1,0 +1,74 @@
+package org.tallystick.simulator.lie;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.World;
+
+/** The lying members. They share their keys and their victims, and know all that has ever been sent. */
+public final class Conspiracy {
+    final World world;
+    final Dice dice;
+    final Founders founders;
+    final Chronicle chronicle;
+    final Network network;
+    final Forger forger;
+
+    private final List<Liar> liars = new ArrayList<>();
+    private final Set<BundleId> backed = new HashSet<>();
+    private List<Integer> victims = List.of();
+    private boolean isLying = true;
+
+    public Conspiracy(World world, Founders founders, Chronicle chronicle, Network network) {
+        this.world = world;
+        this.dice = world.dice();
+        this.founders = founders;
+        this.chronicle = chronicle;
+        this.network = network;
+        this.forger = new Forger(founders, chronicle, dice);
+    }
+
+    /** Makes the machine tell each of these lies, at that share of its opportunities. */
+    public Liar recruit(Machine machine, Collection<Lie> lies, double eagerness) {
+        var liar = new Liar(this, machine, lies, eagerness);
+        liars.add(liar);
+        machine.setConduct(liar);
+        return liar;
+    }
+
+    /** Those who are told the other story, or kept in the dark. */
+    public void targets(List<Integer> members) {
+        victims = List.copyOf(members);
+    }
+
+    public void setLying(boolean isLying) {
+        this.isLying = isLying;
+        world.trace("liars", () -> isLying ? "lie again" : "stop lying");
+    }
+
+    boolean isLying() {
+        return isLying;
+    }
+
+    boolean isVictim(int member) {
+        return victims.contains(member);
+    }
+
+    List<Integer> members() {
+        return liars.stream().map(Liar::member).distinct().toList();
+    }
+
+    /** Has every liar cast all three votes on a bundle, without looking at it. */
+    void back(Bundle bundle) {
+        if (backed.add(bundle.id())) {
+            liars.forEach(liar -> liar.votes.castAll(bundle));
+        }
+    }
+}

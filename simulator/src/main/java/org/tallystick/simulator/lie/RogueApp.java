@@ -1,0 +1,103 @@
+package org.tallystick.simulator.lie;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.model.Content;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.simulator.machine.ClientConnection;
+import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.World;
+
+/** A publisher with a real credential, which makes its own slices instead of using the client library. */
+public final class RogueApp {
+    private static final Receiver DEAF = new Receiver() {
+        @Override
+        public void onMessage(ToClient message) {}
+
+        @Override
+        public void onMalformed(String problem) {}
+
+        @Override
+        public void onClosed(String reason) {}
+    };
+
+    private final Stage stage;
+    private final Founders.App app;
+    private final List<TagKey> tagKeys = new ArrayList<>();
+    private int instances;
+
+    RogueApp(Stage stage) {
+        this.stage = stage;
+        app = stage.founders().app(0, "rogue");
+    }
+
+    /** Sends a well-signed slice whose tags are right only for some members. */
+    public void publishWithBadTags(int partition, int home) {
+        List<Integer> favoured = stage.dice().someOf(stage.founders().members(), 0.5);
+        send(home, submission(instances++, partition, true, favoured::contains));
+        stage.world().record(Lie.BAD_TAGS, "rogue");
+    }
+
+    /** Sends each of two members other bytes under one sequence number. */
+    public void publishTwoVersions(int partition, int home, int otherHome) {
+        send(home, submission(instances, partition, true, _ -> true));
+        send(otherHome, submission(instances++, partition, true, _ -> true));
+        stage.world().record(Lie.TWO_SLICES_WITH_ONE_NUMBER, "rogue");
+    }
+
+    /** For a lying leader: a slice that only the members with a good tag can accept. */
+    Slice unsignedSlice(int partition, IntPredicate hasGoodTag) {
+        Submission submission = submission(instances++, partition, false, hasGoodTag);
+        stage.chronicle().add(submission);
+        return submission.slice();
+    }
+
+    private void send(int home, Submission submission) {
+        var connection = new ClientConnection(stage, app.credential().app(), home, DEAF);
+        connection.send(new ToNode.Publish(List.of(submission)));
+        stage.world().after(World.SECOND, connection::close);
+    }
+
+    private Submission submission(int instance, int partition, boolean isSigned, IntPredicate hasGoodTag) {
+        Records records = Records.of(List.of(stage.dice().bytes(16)));
+        var header = new SliceHeader(new PublisherId(app.credential().app(), instance), partition, 0, 0, 1, records.root());
+        Digest exchange = stage.founders().roster().exchange();
+        Authorship authorship = Authorship.sign(isSigned ? exchange : records.root(), app.keys().signing(), List.of(header))
+                .getFirst();
+        var slice = new Slice(header, authorship, records);
+        Admission admission = Admission.of(app.credential(), tagKeys(), slice);
+        for (int member : stage.founders().members()) {
+            if (!hasGoodTag.test(member)) {
+                admission.tags()[member * TagKey.TAG_BYTES] ^= 1;
+            }
+        }
+        return new Submission(slice, admission);
+    }
+
+    private List<TagKey> tagKeys() {
+        if (tagKeys.isEmpty()) {
+            Roster roster = stage.founders().roster();
+            for (NodeEntry node : roster.group(0).nodes()) {
+                tagKeys.add(app.keys().agreement()
+                        .agree(node.keys().agreement(), roster.exchange(), app.credential().app())
+                        .orElseThrow());
+            }
+        }
+        return tagKeys;
+    }
+}

@@ -1,0 +1,168 @@
+package org.tallystick.simulator.machine;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.Network.Connection;
+import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Reply;
+import org.tallystick.serving.Session;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** An app's connection to one run of one node. It carries bytes in order, stalls, or breaks. */
+public final class ClientConnection implements Connection {
+    /** So small that a short stall makes the node hold back its deliveries. */
+    private static final int WINDOW_BYTES = 16 * Limits.KIB;
+
+    private final Stage stage;
+    private final World world;
+    private final String name;
+    private final Machine machine;
+    private final Receiver receiver;
+    private final @Nullable NodeProcess node;
+    private @Nullable Session session;
+    private long upMicros;
+    private long downMicros;
+    private int bytesInFlight;
+    private boolean isClosed;
+
+    public ClientConnection(Stage stage, AppId app, int member, Receiver receiver) {
+        this.stage = stage;
+        this.world = stage.world();
+        this.name = app.name();
+        this.receiver = receiver;
+        machine = stage.dice().oneOf(stage.network().machines().stream()
+                .filter(candidate -> candidate.member() == member)
+                .toList());
+        node = machine.isHiddenFromApps() ? null : machine.process();
+        if (node == null) {
+            down(() -> breakWith("connection refused"));
+        } else {
+            up(() -> session = node.accept(app, this, new NodeEnd()));
+        }
+    }
+
+    @Override
+    public void send(ToNode message) {
+        if (isClosed) {
+            return;
+        }
+        byte[] bytes = message.encode();
+        world.witness(bytes);
+        ToNode request = ByteReader.decode(bytes, ToNode::read);
+        world.trace(name, () -> "=> " + machine + " " + Describe.request(request));
+        if (request instanceof ToNode.Publish publish) {
+            publish.submissions().stream()
+                    .filter(submission -> !stage.chronicle().add(submission))
+                    .forEach(_ -> world.coverage().count(Milestone.SLICE_RESENT));
+        }
+        if (node != null && !node.isAlive() && machine.isRunning()) {
+            down(() -> breakWith("connection reset"));
+        }
+        up(() -> {
+            if (session != null && machine.conduct().heeds(request)) {
+                session.onRequest(request);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        up(() -> {
+            if (session != null) {
+                session.onClosed();
+            }
+        });
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public void breakWith(String reason) {
+        if (!isClosed) {
+            close();
+            receiver.onClosed(reason);
+        }
+    }
+
+    /** Nothing more arrives for this long, in either direction. */
+    public void stall(long micros) {
+        upMicros = Math.max(upMicros, world.nowMicros() + micros);
+        downMicros = Math.max(downMicros, world.nowMicros() + micros);
+    }
+
+    /** The node's end has closed, and the app is told after what is on its way. */
+    void hangUp(String reason) {
+        down(() -> breakWith(reason));
+    }
+
+    private void up(Runnable arrival) {
+        upMicros = Math.max(upMicros, world.nowMicros() + stage.network().drawLatencyMicros());
+        if (node != null) {
+            node.after(upMicros - world.nowMicros(), arrival);
+        }
+    }
+
+    private void down(Runnable arrival) {
+        downMicros = Math.max(downMicros, world.nowMicros() + stage.network().drawLatencyMicros());
+        world.after(downMicros - world.nowMicros(), arrival);
+    }
+
+    private final class NodeEnd implements ClientLink {
+        private Standing standing = Standing.CATCHING_UP;
+
+        @Override
+        public void send(Reply reply) {
+            ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
+            standing = honest instanceof ToClient.StandingIs(Standing changed) ? changed : standing;
+            Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
+                    standing != Standing.CATCHING_UP || !speaksOfTheLog(honest),
+                    () -> machine + " sent " + Describe.answer(honest) + " while catching up");
+            world.witness(reply.bytes());
+            List<ToClient> told = machine.conduct().tell(honest);
+            told.forEach(answer -> world.trace(machine, () -> "=> " + name + " " + Describe.answer(answer)));
+            int size = reply.bytes().length;
+            bytesInFlight += size;
+            down(() -> {
+                told.stream().takeWhile(_ -> !isClosed).forEach(receiver::onMessage);
+                boolean wasFull = !isWritable();
+                bytesInFlight -= size;
+                if (wasFull && isWritable()) {
+                    up(() -> Objects.requireNonNull(session).onWritable());
+                }
+            });
+        }
+
+        private static boolean speaksOfTheLog(ToClient answer) {
+            return switch (answer) {
+                case ToClient.Deliver _, ToClient.Latest _, ToClient.Heads _, ToClient.HeadProof _, ToClient.Located _ -> true;
+                default -> false;
+            };
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public boolean isWritable() {
+            return bytesInFlight < WINDOW_BYTES;
+        }
+
+        @Override
+        public void close(String reason) {
+            hangUp(reason);
+        }
+    }
+}

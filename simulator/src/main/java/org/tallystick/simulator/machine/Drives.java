@@ -1,0 +1,241 @@
+package org.tallystick.simulator.machine;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+
+/**
+ * A machine's disk and index, and all that can befall them. Damage stays within the fault model: if recovery cannot see
+ * that votes were lost, an honest peer must have seen one of them, and the node must hear from that peer.
+ */
+public final class Drives {
+    /** A copy of the drives, to roll back to. */
+    public static final class Backup {
+        private final SimulatedDisk disk;
+        private final SimulatedIndex index;
+
+        private Backup(SimulatedDisk disk, SimulatedIndex index) {
+            this.disk = disk.copy();
+            this.index = index.copy();
+        }
+    }
+
+    private final Stage stage;
+    private final World world;
+    private final Seat seat;
+    private final String name;
+    private final PowerSupply power = new PowerSupply();
+    private final Set<Integer> surveysHeard = new HashSet<>();
+    private SimulatedDisk disk = new SimulatedDisk(power);
+    private SimulatedIndex index = new SimulatedIndex(power);
+    private long syncMicros = 500;
+    private Fault comingFault = Fault.POWER_LOSS;
+    private boolean isRotten;
+    private boolean isDamaged;
+    private boolean needsWitness;
+
+    Drives(Stage stage, Seat seat, String name) {
+        this.stage = stage;
+        this.world = stage.world();
+        this.seat = seat;
+        this.name = name;
+    }
+
+    Store openStore(Executor background, Consumer<String> notes) {
+        return Store.open(disk, index, seat, StoreOptions.TINY, background, stage.dice(), notes);
+    }
+
+    void onRecovered(RecoveredState recovered) {
+        isDamaged |= isRotten;
+        stage.auditor().onRecovered(seat.member(), recovered, isDamaged);
+        if (recovered.hasAmnesia()) {
+            onAmnesia(true);
+        }
+        needsWitness = isDamaged && isSilentLoss(recovered);
+        surveysHeard.clear();
+    }
+
+    void append(Store store, List<JournalRecord> records) {
+        long syncsBefore = disk.syncs();
+        store.appendAndSync(records);
+        if (disk.syncs() > syncsBefore) {
+            stage.auditor().onSynced(seat.member(), records);
+        }
+        for (JournalRecord record : records) {
+            if (record instanceof JournalRecord.Amnesia(boolean isPresent)) {
+                onAmnesia(isPresent);
+            }
+        }
+    }
+
+    private void onAmnesia(boolean isPresent) {
+        world.record(isPresent ? Milestone.AMNESIA_FOUND : Milestone.REJOINED, name);
+    }
+
+    void onDamageFound(DamagedHistoryException damage) {
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten, () -> name + " found: " + damage.getMessage());
+        world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
+    }
+
+    /** Holds back the last survey that the node needs, until one has shown it that its disk is old. */
+    boolean admitsSurvey(int peer, PeerMessage message, long boot, long recoveredCounter) {
+        Heartbeat.Survey survey = message instanceof Heartbeat heartbeat ? heartbeat.survey() : null;
+        if (!needsWitness || survey == null || survey.askerBoot() != boot) {
+            return true;
+        }
+        if (stage.auditor().cast().isHonest(peer)
+                && survey.lastSeen() != null
+                && survey.lastSeen().statement().counter() > recoveredCounter) {
+            needsWitness = false;
+        } else if (surveysHeard.size() < stage.founders().quorum() - 2) {
+            surveysHeard.add(peer);
+        }
+        return !needsWitness || surveysHeard.contains(peer);
+    }
+
+    public void setSyncTime(long micros) {
+        syncMicros = micros;
+    }
+
+    long drawSyncMicros() {
+        return syncMicros / 2 + stage.dice().around(syncMicros / 2);
+    }
+
+    long drawBackgroundMicros() {
+        return stage.dice().anyScale(100, World.SECOND);
+    }
+
+    /** Arranges for the node to stop in the midst of its writing: by a power loss, a kill or a failed sync. */
+    public void failSoon(Fault how) {
+        comingFault = how;
+        if (how == Fault.FAILED_SYNC) {
+            disk.failNextSync(true);
+        } else {
+            power.failAfter((int) stage.dice().anyScale(1, 16) - stage.dice().nextInt(2));
+        }
+    }
+
+    public void cancelFailure() {
+        power.restore();
+        disk.failNextSync(false);
+        comingFault = Fault.POWER_LOSS;
+    }
+
+    Fault takeFault() {
+        return comingFault == Fault.PROCESS_KILLED ? comingFault : Fault.POWER_LOSS;
+    }
+
+    boolean hasSyncFailed() {
+        return comingFault == Fault.FAILED_SYNC;
+    }
+
+    void crash(boolean losesPower) {
+        cancelFailure();
+        index.crash(stage.dice());
+        if (losesPower && disk.losePower(stage.dice())) {
+            world.record(Fault.TORN_WRITE, name);
+        }
+    }
+
+    public Backup backUp() {
+        return new Backup(disk, index);
+    }
+
+    /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
+    public boolean wipe() {
+        return replaceWith(new Backup(new SimulatedDisk(power), new SimulatedIndex(power)), Fault.WIPED_DISK);
+    }
+
+    /** For a stopped machine. */
+    public boolean rollBackTo(Backup backup) {
+        return replaceWith(backup, Fault.ROLLED_BACK_DISK);
+    }
+
+    private boolean replaceWith(Backup backup, Fault fault) {
+        if (!admitDamage(backup, fault, true)) {
+            return false;
+        }
+        disk = backup.disk.copy();
+        index = backup.index.copy();
+        return true;
+    }
+
+    public boolean rot(boolean isRunning) {
+        if (stage.dice().chance(0.2) && index.rot(stage.dice())) {
+            isRotten = true;
+            world.record(Fault.BIT_ROT, name);
+            return true;
+        }
+        return disk.anyBit(stage.dice()).map(bit -> rot(bit, isRunning)).orElse(false);
+    }
+
+    boolean rot(SimulatedDisk.Bit bit, boolean isRunning) {
+        Backup rotten = backUp();
+        rotten.disk.flip(bit);
+        if (!admitDamage(rotten, Fault.BIT_ROT, !isRunning)) {
+            return false;
+        }
+        world.trace(name, bit::toString);
+        disk.flip(bit);
+        isRotten = true;
+        return true;
+    }
+
+    /** Tries recovery on a copy, to learn what the node would be left with. */
+    private boolean admitDamage(Backup damaged, Fault fault, boolean isStopped) {
+        cancelFailure();
+        RecoveredState left = Store.open(
+                        damaged.disk.copy(), damaged.index.copy(), seat, StoreOptions.TINY, _ -> {}, stage.dice(), _ -> {})
+                .recovered();
+        if (isSilentLoss(left) && !(isStopped && isWitnessedAbove(left.counter()))) {
+            return false;
+        }
+        if (isStopped) {
+            isDamaged = true;
+            stage.auditor().onDamaged(seat.member(), left);
+        }
+        world.record(fault, name);
+        return true;
+    }
+
+    private boolean isSilentLoss(RecoveredState left) {
+        return !left.hasAmnesia() && left.counter() < stage.auditor().highestCounterSentBy(seat.member());
+    }
+
+    private boolean isWitnessedAbove(long counter) {
+        return stage.network().machines().stream()
+                .filter(peer -> peer.isHonest() && !peer.drives().isImpaired() && peer.member() != seat.member())
+                .anyMatch(peer -> stage.auditor().counterWitnessed(peer.member(), seat.member()) > counter);
+    }
+
+    /** It may have forgotten votes, and has not been seen to vote in every partition since. */
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    public void markRecovered() {
+        isDamaged = false;
+    }
+
+    public boolean isRotten() {
+        return isRotten;
+    }
+
+    public boolean isImpaired() {
+        return isDamaged || isRotten;
+    }
+}

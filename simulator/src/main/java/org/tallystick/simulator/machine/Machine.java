@@ -1,0 +1,188 @@
+package org.tallystick.simulator.machine;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.Violation;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.BatchLocation;
+import org.tallystick.storage.StorageException;
+
+/** One member's computer. It outlives the node processes that run on it. */
+public final class Machine {
+    private final Stage stage;
+    private final World world;
+    private final Seat seat;
+    private final String name;
+    private final Clock clock;
+    private final Drives drives;
+    private Conduct conduct = Conduct.HONEST;
+    private @Nullable NodeProcess process;
+    private boolean isHiddenFromApps;
+    private boolean hasRun;
+
+    /** A second machine for one member is its twin. */
+    public Machine(Stage stage, int member) {
+        this.stage = stage;
+        this.world = stage.world();
+        seat = new Seat(stage.founders().roster(), 0, member);
+        boolean isTwin = stage.network().machines().size() >= stage.founders().size();
+        name = stage.founders().nameOf(member) + (isTwin ? "'" : "");
+        clock = new Clock(world, stage.dice().nextDouble(0.95, 1.05));
+        drives = new Drives(stage, seat, name);
+        stage.network().add(this);
+    }
+
+    public void start() {
+        if (process == null) {
+            if (hasRun) {
+                world.record(Milestone.RESTART, this);
+            }
+            hasRun = true;
+            guard(() -> process = new NodeProcess(stage, this));
+        }
+    }
+
+    /** Like kill -9: what was written but not synced is still in the operating system's cache. */
+    public void kill() {
+        stop(Fault.PROCESS_KILLED);
+    }
+
+    public void cutPower() {
+        stop(Fault.POWER_LOSS);
+    }
+
+    private void stop(Fault how) {
+        if (process != null) {
+            world.record(how, this);
+            process.die(how == Fault.PROCESS_KILLED);
+            process = null;
+        }
+        drives.crash(how != Fault.PROCESS_KILLED);
+    }
+
+    public void setPaused(boolean pauses) {
+        if (process != null) {
+            world.trace(this, () -> pauses ? "pauses" : "resumes");
+            process.setPaused(pauses);
+        }
+    }
+
+    /** Breaks its apps' connections and refuses new ones, or lets them in again. */
+    public void setHiddenFromApps(boolean hides) {
+        isHiddenFromApps = hides;
+        if (hides && process != null) {
+            process.hangUpOnApps();
+        }
+    }
+
+    /** Runs product code, and tells the ways in which it may stop from those in which it may not. */
+    void guard(Runnable productCode) {
+        try {
+            productCode.run();
+        } catch (PowerLoss e) {
+            stop(drives.takeFault());
+        } catch (Violation e) {
+            throw e;
+        } catch (RuntimeException | AssertionError e) {
+            if (!(e instanceof StorageException && drives.hasSyncFailed())) {
+                throw new Violation(Invariant.NO_CRASH, name + " stopped: " + e, e);
+            }
+            stop(Fault.FAILED_SYNC);
+        }
+    }
+
+    void receive(Machine from, PeerMessage message) {
+        if (process != null) {
+            process.receive(from, message);
+        }
+    }
+
+    /** A message from this machine failed to decode, or failed inspection. */
+    void onRejected(Exception reason) {
+        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(!isHonest(), () -> name + " was told: " + reason.getMessage());
+        world.trace(this, () -> "   rejected: " + reason.getMessage());
+        world.coverage().count(Milestone.MESSAGE_REJECTED);
+    }
+
+    public void setConduct(Conduct conduct) {
+        stage.auditor().cast().addLiar(member());
+        this.conduct = conduct;
+    }
+
+    public boolean isHonest() {
+        return stage.auditor().cast().isHonest(member());
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean is(Standing standing) {
+        return process != null && process.standing() == standing;
+    }
+
+    /** True if it is current, and says that it votes in every partition. */
+    public boolean isVoting() {
+        return process != null && is(Standing.CURRENT) && process.replica().status().abstaining() == 0;
+    }
+
+    /** How far a partition is certified on its disk, or 0 while it is down. */
+    public long height(int partition) {
+        return process == null ? 0 : process.store().height(partition);
+    }
+
+    public Map<Integer, Long> views() {
+        return process == null ? Map.of() : process.replica().views();
+    }
+
+    public String status() {
+        return name + " " + (process == null ? "is down" : process.replica().status() + " views " + new TreeMap<>(views()));
+    }
+
+    /** Flips a bit in the last byte of a certified batch. */
+    public void rotBatch(int partition, long height) {
+        BatchLocation place = Objects.requireNonNull(process).store().locate(partition, height).orElseThrow();
+        drives.rot(new SimulatedDisk.Bit(place.file(), (int) place.position() + place.length() - 1, 0), true);
+    }
+
+    public int member() {
+        return seat.member();
+    }
+
+    public Clock clock() {
+        return clock;
+    }
+
+    public Drives drives() {
+        return drives;
+    }
+
+    Seat seat() {
+        return seat;
+    }
+
+    Conduct conduct() {
+        return conduct;
+    }
+
+    boolean isHiddenFromApps() {
+        return isHiddenFromApps;
+    }
+
+    @Nullable NodeProcess process() {
+        return process;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,147 @@
+package org.tallystick.simulator.machine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.simulator.invariant.Auditor;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.World;
+
+/** The links between machines. Every message crosses them as bytes, through its real codec. */
+public final class Network {
+    /** Says which messages do not arrive. */
+    public interface Blockage {
+        boolean blocks(Machine from, Machine to, PeerMessage message);
+    }
+
+    /** What befalls each message, as probabilities. */
+    public record Weather(double loss, double duplication, double delay, double reordering) {
+        public static final Weather FAIR = new Weather(0, 0, 0, 0);
+    }
+
+    private record Link(Machine from, Machine to, Lane lane) {}
+
+    private final World world;
+    private final Dice dice;
+    private final Chronicle chronicle;
+    private final Auditor auditor;
+    private final List<Machine> machines = new ArrayList<>();
+    private final List<Blockage> blockages = new ArrayList<>();
+    private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
+    private Weather weather = Weather.FAIR;
+    private long latencyMicros = 500;
+
+    Network(World world, Chronicle chronicle, Auditor auditor) {
+        this.world = world;
+        this.dice = world.dice();
+        this.chronicle = chronicle;
+        this.auditor = auditor;
+    }
+
+    void add(Machine machine) {
+        machines.add(machine);
+    }
+
+    /** The members' machines in the roster's order, then any twins. */
+    public List<Machine> machines() {
+        return Collections.unmodifiableList(machines);
+    }
+
+    public void setWeather(Weather weather) {
+        this.weather = weather;
+        world.trace("network", weather::toString);
+    }
+
+    public void setLatency(long micros) {
+        latencyMicros = micros;
+    }
+
+    long drawLatencyMicros() {
+        return latencyMicros + dice.around(latencyMicros / 2);
+    }
+
+    /** Returns what lifts the blockage. */
+    public Runnable block(Blockage blockage) {
+        blockages.add(blockage);
+        return () -> blockages.remove(blockage);
+    }
+
+    /** Cuts these machines off from all others, both ways. */
+    public Runnable isolate(Collection<Machine> side) {
+        return block((from, to, _) -> side.contains(from) != side.contains(to));
+    }
+
+    public void heal() {
+        blockages.clear();
+        setWeather(Weather.FAIR);
+    }
+
+    /** Sends to every machine of each of these members. */
+    public void send(Machine from, List<Integer> members, byte[] bytes) {
+        world.witness(bytes);
+        PeerMessage message;
+        try {
+            // Messages are immutable, so all the receivers can share one decoding.
+            message = ByteReader.decode(bytes, PeerMessage::read);
+        } catch (MalformedException e) {
+            from.onRejected(e);
+            return;
+        }
+        world.trace(from, () -> "-> " + members + " " + Describe.message(message, chronicle));
+        auditor.onSent(from.member(), message);
+        for (Machine to : machines) {
+            if (members.contains(to.member())) {
+                carry(from, to, message);
+                if (befalls(weather.duplication, Fault.MESSAGE_DUPLICATED)) {
+                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message));
+                }
+            }
+        }
+    }
+
+    private void carry(Machine from, Machine to, PeerMessage message) {
+        if (isBlocked(from, to, message) || befalls(weather.loss, Fault.MESSAGE_LOST)) {
+            if (!(message instanceof Heartbeat)) {
+                world.trace(from, () -> "   lost on the way to " + to);
+            }
+            return;
+        }
+        long arrival = world.nowMicros() + drawLatencyMicros();
+        if (befalls(weather.reordering, Fault.MESSAGE_REORDERED)) {
+            arrival += dice.anyScale(latencyMicros, 3 * World.SECOND);
+        } else {
+            // A late message holds up those behind it, as on a connection.
+            arrival += befalls(weather.delay, Fault.MESSAGE_DELAYED) ? dice.anyScale(latencyMicros, World.SECOND) : 0;
+            arrival = lastArrivalMicros.merge(new Link(from, to, message.lane()), arrival, Math::max);
+        }
+        world.after(arrival - world.nowMicros(), () -> to.receive(from, message));
+    }
+
+    private boolean isBlocked(Machine from, Machine to, PeerMessage message) {
+        for (Blockage blockage : blockages) {
+            if (blockage.blocks(from, to, message)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean befalls(double probability, Fault fault) {
+        boolean befalls = dice.chance(probability);
+        if (befalls) {
+            world.coverage().count(fault);
+        }
+        return befalls;
+    }
+}

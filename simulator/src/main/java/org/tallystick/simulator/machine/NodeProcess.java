@@ -1,0 +1,294 @@
+package org.tallystick.simulator.machine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallystick.consensus.Effects;
+import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Serving;
+import org.tallystick.serving.ServingHost;
+import org.tallystick.serving.Session;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+
+/**
+ * One run of a node, from its start to its crash: the real parts, wired as the real node wires them. What would be its
+ * threads are events with random delays.
+ */
+final class NodeProcess implements Effects {
+    private final Stage stage;
+    private final World world;
+    private final Machine machine;
+    private final Store store;
+    private final Inspector inspector;
+    private final Notary notary;
+    private final HistoryServer historyServer;
+    private final Serving serving;
+    private final Replica replica;
+    private final Alarm alarm;
+    private final List<Integer> peers;
+    private final long boot;
+    private final long recoveredCounter;
+    private final Deque<Runnable> inbox = new ArrayDeque<>();
+    private final List<Runnable> frozen = new ArrayList<>();
+    private final List<ClientConnection> connections = new ArrayList<>();
+    private final Map<Integer, Long> heights = new HashMap<>();
+    private Standing standing = Standing.CATCHING_UP;
+    private boolean isAlive = true;
+    private boolean isPaused;
+
+    NodeProcess(Stage stage, Machine machine) {
+        this.stage = stage;
+        this.world = stage.world();
+        this.machine = machine;
+        Seat seat = machine.seat();
+        PrivateKeys keys = stage.founders().nodeKeys(seat.member());
+        peers = stage.founders().members().stream().filter(peer -> peer != seat.member()).toList();
+        alarm = new Alarm(world, machine, () -> run(this::takeTurn));
+        store = machine.drives().openStore(task -> after(machine.drives().drawBackgroundMicros(), task), this::note);
+        RecoveredState recovered = store.recovered();
+        recoveredCounter = recovered.counter();
+        machine.drives().onRecovered(recovered);
+        for (RecoveredPartition partition : recovered.partitions()) {
+            heights.put(partition.partition(), partition.certified() == null ? 0 : partition.certified().height());
+        }
+        inspector = new Inspector(seat, keys.agreement(), stage.signatures());
+        notary = new Notary(seat, keys.signing(), records -> machine.drives().append(store, records));
+        historyServer = new HistoryServer(store, machine.drives()::onDamageFound);
+        var host = new Host();
+        serving = new Serving(seat, recovered, inspector, store, host, List.of(host));
+        boot = stage.dice().nextLong();
+        replica = new Replica(seat, stage.tuning(), boot, recovered, this);
+        alarm.ringWithin(0);
+    }
+
+    /** Runs a task of this process later, unless it has died by then. */
+    void after(long delayMicros, Runnable task) {
+        world.after(delayMicros, () -> run(task));
+    }
+
+    private void run(Runnable task) {
+        if (isAlive && isPaused) {
+            frozen.add(task);
+        } else if (isAlive) {
+            machine.guard(task);
+        }
+    }
+
+    void setPaused(boolean pauses) {
+        isPaused = pauses;
+        while (!isPaused && !frozen.isEmpty()) {
+            run(frozen.removeFirst());
+        }
+    }
+
+    void die(boolean closesConnections) {
+        isAlive = false;
+        if (closesConnections) {
+            hangUpOnApps();
+        }
+    }
+
+    void hangUpOnApps() {
+        connections.forEach(connection -> connection.hangUp("connection reset"));
+        connections.clear();
+    }
+
+    Session accept(AppId app, ClientConnection connection, ClientLink link) {
+        connections.add(connection);
+        return serving.shard(0).open(app, link);
+    }
+
+    void receive(Machine from, PeerMessage sent) {
+        run(() -> {
+            if (machine.drives().admitsSurvey(from.member(), sent, boot, recoveredCounter)) {
+                machine.conduct().hear(from.member(), sent).forEach(message -> inspect(from, message));
+            }
+        });
+    }
+
+    private void inspect(Machine from, PeerMessage message) {
+        try {
+            Inspected inspected = inspector.inspect(from.member(), message);
+            give(() -> replica.onPeerMessage(inspected));
+        } catch (InvalidProofException e) {
+            from.onRejected(e);
+        }
+    }
+
+    private void give(Runnable input) {
+        inbox.add(input);
+        alarm.ringWithin(stage.dice().around(100));
+    }
+
+    private void takeTurn() {
+        Clock clock = machine.clock();
+        replica.setTime(clock.monotonicMicros(), clock.dateMillis());
+        if (machine.isHonest()) {
+            stage.auditor().allowDate(clock.dateMillis() + stage.tuning().clockToleranceMillis());
+        }
+        while (!inbox.isEmpty()) {
+            inbox.remove().run();
+        }
+        long next = replica.finishTurn();
+        serving.finishTurn();
+        alarm.ringWithin(clock.trueMicrosUntil(next));
+    }
+
+    @Override
+    public void send(int member, PeerMessage message) {
+        for (PeerMessage said : machine.conduct().say(member, message)) {
+            stage.network().send(machine, List.of(member), said.encode());
+        }
+    }
+
+    @Override
+    public void broadcast(PeerMessage message) {
+        if (machine.isHonest()) {
+            stage.network().send(machine, peers, message.encode());
+        } else {
+            peers.forEach(peer -> send(peer, message));
+        }
+    }
+
+    @Override
+    public void flush(Flush flush) {
+        after(machine.drives().drawSyncMicros(), () -> {
+            List<Envelope> envelopes = notary.seal(flush);
+            envelopes.forEach(this::broadcast);
+            give(() -> replica.onFlushed(envelopes));
+        });
+    }
+
+    @Override
+    public void serveHistory(int member, HistoryQuery query) {
+        after(machine.drives().drawSyncMicros(), () -> send(member, historyServer.answer(query)));
+    }
+
+    @Override
+    public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
+        CertifiedRange certified = range.get();
+        world.trace(machine, () -> "certified " + Describe.range(certified));
+        stage.auditor().onCertified(machine.member(), certified);
+        Long before = heights.put(certified.partition(), certified.last().height());
+        Invariant.P2_ONE_LOG.require(
+                batches.getFirst().height() == (before == null ? 0 : before) + 1,
+                () -> machine + " announced " + Describe.range(certified) + " after height " + before);
+        serving.certified(batches, range);
+    }
+
+    @Override
+    public void passed(SliceHeader slice) {
+        serving.passed(slice);
+    }
+
+    @Override
+    public void refused(SliceHeader slice, Refusal reason) {
+        serving.refused(slice, reason);
+    }
+
+    @Override
+    public void standingChanged(Standing changed) {
+        standing = changed;
+        world.trace(machine, () -> "is " + changed);
+        if (changed == Standing.CURRENT) {
+            stage.auditor().onCurrent(machine.member(), heights);
+        } else if (changed == Standing.CUT_OFF) {
+            world.coverage().count(Milestone.CUT_OFF);
+        }
+        serving.standingChanged(changed);
+    }
+
+    @Override
+    public void note(String event) {
+        world.trace(machine, () -> "notes: " + event);
+    }
+
+    boolean isAlive() {
+        return isAlive;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Store store() {
+        return store;
+    }
+
+    private final class Host implements ServingHost, ShardThread {
+        private long shardFreeMicros;
+
+        @Override
+        public boolean submit(Authentic slice) {
+            give(() -> replica.onSubmission(slice));
+            return true;
+        }
+
+        @Override
+        public void read(Runnable task) {
+            after(machine.drives().drawSyncMicros(), task);
+        }
+
+        @Override
+        public void withReplica(Consumer<Replica> task) {
+            give(() -> task.accept(replica));
+        }
+
+        @Override
+        public Map<String, Long> counters() {
+            return Map.of();
+        }
+
+        @Override
+        public void onDamage(int partition, DamagedHistoryException damage) {
+            machine.drives().onDamageFound(damage);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            shardFreeMicros = Math.max(shardFreeMicros, world.nowMicros() + stage.dice().around(100));
+            after(shardFreeMicros - world.nowMicros(), task);
+        }
+
+        @Override
+        public void schedule(long delayMicros, Runnable task) {
+            after(delayMicros, task);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package org.tallystick.simulator.machine;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.storage.device.Disk;
+
+/** A folder in memory that keeps, across a power cut, no more than {@link Disk} promises. */
+final class SimulatedDisk implements Disk {
+    private final PowerSupply power;
+    private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
+    private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
+    private long syncs;
+    private boolean failsNextSync;
+
+    SimulatedDisk(PowerSupply power) {
+        this.power = power;
+    }
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public void create(String name) throws IOException {
+        power.draw();
+        var file = new SimulatedFile();
+        if (files.putIfAbsent(name, file) != null) {
+            throw new FileAlreadyExistsException(name);
+        }
+        unsyncedNameChanges.add(() -> syncedNames.put(name, file));
+    }
+
+    @Override
+    public long size(String name) throws IOException {
+        return file(name).size();
+    }
+
+    @Override
+    public void read(String name, long position, ByteBuffer into) throws IOException {
+        file(name).read((int) Math.min(position, Integer.MAX_VALUE), into);
+    }
+
+    @Override
+    public void write(String name, long position, ByteBuffer bytes) throws IOException {
+        power.draw();
+        file(name).write(Math.toIntExact(position), bytes);
+    }
+
+    @Override
+    public void truncate(String name, long size) throws IOException {
+        power.draw();
+        file(name).truncate(Math.toIntExact(size));
+    }
+
+    @Override
+    public void sync(String name) throws IOException {
+        power.draw();
+        if (failsNextSync) {
+            failsNextSync = false;
+            throw new IOException("simulated failure of a sync");
+        }
+        file(name).sync();
+        syncs++;
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        power.draw();
+        SimulatedFile file = file(from);
+        files.remove(from);
+        files.put(to, file);
+        unsyncedNameChanges.add(() -> {
+            syncedNames.remove(from, file);
+            syncedNames.put(to, file);
+        });
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        power.draw();
+        SimulatedFile file = file(name);
+        files.remove(name);
+        unsyncedNameChanges.add(() -> syncedNames.remove(name, file));
+    }
+
+    @Override
+    public void syncFolder() {
+        power.draw();
+        syncedNames.clear();
+        syncedNames.putAll(files);
+        unsyncedNameChanges.clear();
+    }
+
+    @Override
+    public void close() {}
+
+    private SimulatedFile file(String name) throws NoSuchFileException {
+        SimulatedFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(name);
+        }
+        return file;
+    }
+
+    long syncs() {
+        return syncs;
+    }
+
+    void failNextSync(boolean fails) {
+        failsNextSync = fails;
+    }
+
+    /** Returns true if a write was torn. */
+    boolean losePower(Dice dice) {
+        dice.someOf(unsyncedNameChanges, 0.5).forEach(Runnable::run);
+        unsyncedNameChanges.clear();
+        boolean isTorn = false;
+        files.clear();
+        for (Map.Entry<String, SimulatedFile> named : syncedNames.entrySet()) {
+            isTorn |= named.getValue().losePower(dice);
+            named.setValue(named.getValue().copy());
+            files.put(named.getKey(), named.getValue());
+        }
+        return isTorn;
+    }
+
+    record Bit(String file, int position, int index) {}
+
+    /** Often near a file's end, where rot looks most like a torn write. */
+    Optional<Bit> anyBit(Dice dice) {
+        return dice.shuffled(files.entrySet()).stream()
+                .filter(file -> file.getValue().usedBytes() > 0)
+                .findFirst()
+                .map(file -> {
+                    int length = file.getValue().usedBytes();
+                    int fromEnd = dice.nextInt(dice.nextBoolean() ? length : Math.min(length, 4 * SECTOR_BYTES));
+                    return new Bit(file.getKey(), length - 1 - fromEnd, dice.nextInt(8));
+                });
+    }
+
+    void flip(Bit bit) {
+        Objects.requireNonNull(files.get(bit.file)).flipBit(bit.position, bit.index);
+    }
+
+    SimulatedDisk copy() {
+        var copy = new SimulatedDisk(power);
+        files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.syncedNames.putAll(copy.files);
+        return copy;
+    }
+}

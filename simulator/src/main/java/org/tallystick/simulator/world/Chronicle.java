@@ -1,0 +1,124 @@
+package org.tallystick.simulator.world;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+
+/** Everything that anyone has ever sent. The checks use it to read votes, and the liars to know what to lie about. */
+public final class Chronicle {
+    private final Map<Digest, Batch> batches = new HashMap<>();
+    private final Map<BundleId, Bundle> bundles = new HashMap<>();
+    private final Map<Digest, Admission> admissions = new HashMap<>();
+    private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
+    private final Map<Integer, List<Batch>> logs = new HashMap<>();
+
+    public void add(Proposal proposal) {
+        add(proposal.bundle());
+        for (Proposal.Entry entry : proposal.entries()) {
+            batches.putIfAbsent(entry.batch().hash(), entry.batch());
+        }
+    }
+
+    public void add(Bundle bundle) {
+        bundles.putIfAbsent(bundle.id(), bundle);
+    }
+
+    public void add(Batch batch) {
+        batches.putIfAbsent(batch.hash(), batch);
+    }
+
+    /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */
+    public boolean add(Submission submission) {
+        return admissions.putIfAbsent(submission.slice().digest(), submission.admission()) == null;
+    }
+
+    /** Adds the range's batches that are above the log's end. */
+    public void certify(CertifiedRange range) {
+        List<Batch> log = logs.computeIfAbsent(range.partition(), _ -> new ArrayList<>());
+        if (range.last().height() > log.size()) {
+            range.batches().stream().filter(batch -> batch.height() > log.size()).forEachOrdered(log::add);
+            certified.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(range);
+        }
+    }
+
+    public Optional<Batch> batch(Digest hash) {
+        return Optional.ofNullable(batches.get(hash));
+    }
+
+    public Optional<Bundle> bundle(BundleId id) {
+        return Optional.ofNullable(bundles.get(id));
+    }
+
+    /** Empty unless the slice's publisher really sent it. */
+    public Optional<Admission> admissionOf(Slice slice) {
+        return Optional.ofNullable(admissions.get(slice.digest()));
+    }
+
+    /** The partition's certified batches. The one at height h has index h - 1. */
+    public List<Batch> log(int partition) {
+        return Collections.unmodifiableList(logs.getOrDefault(partition, List.of()));
+    }
+
+    /** The partition's log, in the pieces in which it was first certified. */
+    public List<CertifiedRange> ranges(int partition) {
+        return Collections.unmodifiableList(certified.getOrDefault(partition, List.of()));
+    }
+
+    /** The partitions with a certified batch. */
+    public List<Integer> partitions() {
+        return List.copyOf(certified.keySet());
+    }
+
+    public boolean isCertified(int partition, long height, Digest hash) {
+        List<Batch> log = log(partition);
+        return height >= 1 && height <= log.size() && log.get((int) height - 1).hash().equals(hash);
+    }
+
+    /** True if {@code later}'s batch is {@code earlier}'s, or descends from it. Views play no part. */
+    public boolean covers(Leaf later, Leaf earlier) {
+        if (earlier.height() == 0) {
+            return true;
+        }
+        Digest hash = later.batchHash();
+        for (long height = later.height(); height > earlier.height(); height--) {
+            if (isCertified(later.partition(), height, hash)) {
+                return isCertified(later.partition(), earlier.height(), earlier.batchHash());
+            }
+            Batch batch = batches.get(hash);
+            if (batch == null) {
+                return false;
+            }
+            hash = batch.header().parent();
+        }
+        return hash.equals(earlier.batchHash());
+    }
+
+    public boolean areOnOneChain(Leaf one, Leaf other) {
+        return covers(one, other) || covers(other, one);
+    }
+
+    /** The leaves that a vote supports. Empty if its bundle was never sent. */
+    public List<Leaf> leavesOf(Statement.Vote vote) {
+        List<Leaf> leaves = bundle(vote.bundle()).map(Bundle::leaves).orElse(List.of());
+        return IntStream.range(0, leaves.size())
+                .filter(vote.leaves()::contains)
+                .mapToObj(leaves::get)
+                .toList();
+    }
+}

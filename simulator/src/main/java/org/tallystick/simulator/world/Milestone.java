@@ -1,0 +1,28 @@
+package org.tallystick.simulator.world;
+
+
+/** Work that the exchange did, as seen from outside. */
+public enum Milestone {
+    BATCH_CERTIFIED,
+    MESSAGE_ACKNOWLEDGED,
+    MESSAGE_DELIVERED,
+    SLICE_RESENT,
+    BUNDLE_OF_MANY_PARTITIONS,
+    VOTE_ON_PART_OF_A_BUNDLE,
+    RIVAL_BATCH_PREPARED,
+    VIEW_CHANGE,
+    CHAIN_INHERITED,
+    LONG_CHAIN_INHERITED,
+    LOCK_FETCHED,
+    HISTORY_FETCHED,
+    MESSAGE_REJECTED,
+    RESTART,
+    AMNESIA_FOUND,
+    REJOINED,
+    DAMAGED_HISTORY_FOUND,
+    CUT_OFF,
+    CLIENT_CHANGED_MEMBER,
+    CLIENT_CAUGHT_A_LIE,
+    PROGRESS_RESUMED,
+    PROGRESS_NOT_OWED
+}
