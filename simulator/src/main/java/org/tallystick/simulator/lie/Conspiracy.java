@@ -1,5 +1,8 @@
 package org.tallystick.simulator.lie;
 
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.Network;
+import org.tallystick.simulator.machine.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -21,18 +24,24 @@ public final class Conspiracy {
     final Network network;
     final Forger forger;
 
+    private final RogueApp rogueApp;
     private final List<Liar> liars = new ArrayList<>();
     private final Set<BundleId> backed = new HashSet<>();
     private List<Integer> victims = List.of();
     private boolean isLying = true;
 
-    public Conspiracy(World world, Founders founders, Chronicle chronicle, Network network) {
-        this.world = world;
-        this.dice = world.dice();
-        this.founders = founders;
-        this.chronicle = chronicle;
-        this.network = network;
-        this.forger = new Forger(founders, chronicle, dice);
+    public Conspiracy(Stage stage) {
+        world = stage.world();
+        dice = stage.dice();
+        founders = stage.founders();
+        chronicle = stage.chronicle();
+        network = stage.network();
+        forger = new Forger(founders, chronicle, dice);
+        rogueApp = new RogueApp(stage);
+    }
+
+    public RogueApp rogueApp() {
+        return rogueApp;
     }
 
     /** Makes the machine tell each of these lies, at that share of its opportunities. */
@@ -53,11 +62,11 @@ public final class Conspiracy {
         world.trace("liars", () -> isLying ? "lie again" : "stop lying");
     }
 
-    boolean isLying() {
+    public boolean isLying() {
         return isLying;
     }
 
-    boolean isVictim(int member) {
+    public boolean isVictim(int member) {
         return victims.contains(member);
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.lie;
 
+import org.tallystick.simulator.machine.Machine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

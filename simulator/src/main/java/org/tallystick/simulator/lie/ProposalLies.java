@@ -25,6 +25,7 @@ final class ProposalLies implements Tactics {
     private static final List<Lie> CORRUPTIONS = List.of(
             Lie.FORGED_SLICE,
             Lie.FORGED_SLICE_CALLED_INHERITED,
+            Lie.GOOD_TAGS_ON_A_BAD_SIGNATURE,
             Lie.REPLAYED_SLICE,
             Lie.SKIPPED_SLICE,
             Lie.FALSE_DATE,
@@ -107,6 +108,7 @@ final class ProposalLies implements Tactics {
         Batch corrupt =
                 switch (lie) {
                     case FORGED_SLICE, FORGED_SLICE_CALLED_INHERITED -> gang.forger.altered(real);
+                    case GOOD_TAGS_ON_A_BAD_SIGNATURE -> withUnsignedSlice(real);
                     case REPLAYED_SLICE -> withOldSlice(real);
                     case SKIPPED_SLICE -> withoutAPredecessor(real);
                     case FALSE_DATE -> Forger.rebuild(real, parent, time + YEAR_MILLIS, real.slices());
@@ -125,6 +127,13 @@ final class ProposalLies implements Tactics {
                 ? new Proposal.Entry(entry.view(), corrupt, List.of())
                 : gang.forger.entry(
                         entry.view(), corrupt, gang.chronicle.admissionOf(real.slices().getFirst()).orElse(null));
+    }
+
+    /** Aardvark's attack. The victims can never accept the batch, unless a later view inherits it. */
+    private Batch withUnsignedSlice(Batch real) {
+        var slices = new ArrayList<>(real.slices());
+        slices.add(gang.rogueApp().unsignedSlice(real.partition(), member -> !gang.isVictim(member)));
+        return Forger.withSlices(real, slices);
     }
 
     /** Often a publisher's first slice, which is the one that a replica with no memory of it would take. */

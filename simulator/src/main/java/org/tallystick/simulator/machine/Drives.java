@@ -46,6 +46,7 @@ public final class Drives {
     private Fault comingFault = Fault.POWER_LOSS;
     private boolean isRotten;
     private boolean isDamaged;
+    private boolean knowsOfAmnesia;
     private boolean needsWitness;
 
     Drives(Stage stage, Seat seat, String name) {
@@ -62,6 +63,7 @@ public final class Drives {
     void onRecovered(RecoveredState recovered) {
         isDamaged |= isRotten;
         stage.auditor().onRecovered(seat.member(), recovered, isDamaged);
+        knowsOfAmnesia = false;
         if (recovered.hasAmnesia()) {
             onAmnesia(true);
         }
@@ -83,6 +85,7 @@ public final class Drives {
     }
 
     private void onAmnesia(boolean isPresent) {
+        knowsOfAmnesia = isPresent;
         world.record(isPresent ? Milestone.AMNESIA_FOUND : Milestone.REJOINED, name);
     }
 
@@ -206,6 +209,7 @@ public final class Drives {
         }
         if (isStopped) {
             isDamaged = true;
+            knowsOfAmnesia = false;
             stage.auditor().onDamaged(seat.member(), left);
         }
         world.record(fault, name);
@@ -225,6 +229,10 @@ public final class Drives {
     /** It may have forgotten votes, and has not been seen to vote in every partition since. */
     public boolean isDamaged() {
         return isDamaged;
+    }
+
+    public boolean mayNeedAWitness() {
+        return isDamaged && !knowsOfAmnesia;
     }
 
     public void markRecovered() {

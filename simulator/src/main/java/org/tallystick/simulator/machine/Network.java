@@ -67,6 +67,10 @@ public final class Network {
         latencyMicros = micros;
     }
 
+    public long latencyMicros() {
+        return latencyMicros;
+    }
+
     long drawLatencyMicros() {
         return latencyMicros + dice.around(latencyMicros / 2);
     }
