@@ -6,10 +6,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine;
 
 /** {@code ./tally simulate}. */
 @Command(
@@ -51,7 +51,9 @@ public final class Main implements Callable<Integer> {
         var scoreboard = new Scoreboard(last - first + 1);
         var next = new AtomicLong(first);
         Callable<Boolean> worker = () -> {
-            for (long seed = next.getAndIncrement(); seed <= last && (keepsGoing || !scoreboard.hasFailures()); seed = next.getAndIncrement()) {
+            for (long seed = next.getAndIncrement();
+                    seed <= last && (keepsGoing || !scoreboard.hasFailures());
+                    seed = next.getAndIncrement()) {
                 scoreboard.add(run(seed));
             }
             return true;

@@ -148,7 +148,9 @@ public final class SimulatedExchange {
         invariant.require(
                 reaches(() -> unfinished.get().isEmpty(), PATIENCE_MICROS),
                 () -> unfinished.get().orElseThrow()
-                        + machines().stream().map(machine -> "\n  " + machine.status()).collect(Collectors.joining()));
+                        + machines().stream()
+                                .map(machine -> "\n  " + machine.status())
+                                .collect(Collectors.joining()));
     }
 
     public void runUntil(BooleanSupplier goal) {
@@ -156,23 +158,33 @@ public final class SimulatedExchange {
     }
 
     public void runUntilAppsAreDone() {
-        await(Invariant.PROGRESS, () -> apps.stream().flatMap(app -> app.unfinished().stream()).findFirst());
+        await(
+                Invariant.PROGRESS,
+                () -> apps.stream().flatMap(app -> app.unfinished().stream()).findFirst());
     }
 
     /** Until each of these votes everywhere, and has on its disk all that anyone has certified. */
     public void runUntilCaughtUp(List<Machine> members) {
-        await(Invariant.P1_NOTHING_IS_LOST, () -> members.stream().flatMap(machine -> lagOf(machine).stream()).findFirst());
-        await(Invariant.PROGRESS, () -> members.stream()
-                .filter(machine -> !machine.isVoting())
-                .findFirst()
-                .map(machine -> machine + " does not vote"));
+        await(
+                Invariant.P1_NOTHING_IS_LOST,
+                () -> members.stream()
+                        .flatMap(machine -> lagOf(machine).stream())
+                        .findFirst());
+        await(
+                Invariant.PROGRESS,
+                () -> members.stream()
+                        .filter(machine -> !machine.isVoting())
+                        .findFirst()
+                        .map(machine -> machine + " does not vote"));
     }
 
     private Optional<String> lagOf(Machine machine) {
         return stage.chronicle().partitions().stream()
-                .filter(partition -> machine.height(partition) < stage.chronicle().log(partition).size())
+                .filter(partition -> machine.height(partition)
+                        < stage.chronicle().log(partition).size())
                 .findFirst()
-                .map(partition -> machine + " stays at height " + machine.height(partition) + " of partition " + partition);
+                .map(partition ->
+                        machine + " stays at height " + machine.height(partition) + " of partition " + partition);
     }
 
     /** The leader in the highest view that an honest member is in. */

@@ -1,9 +1,7 @@
 package org.tallystick.simulator;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,7 +27,12 @@ import org.tallystick.simulator.world.World;
 public final class Simulation {
     /** @param violation null if every invariant held */
     public record Outcome(
-            long seed, int members, long simulatedMicros, long fingerprint, Coverage coverage, @Nullable Violation violation) {}
+            long seed,
+            int members,
+            long simulatedMicros,
+            long fingerprint,
+            Coverage coverage,
+            @Nullable Violation violation) {}
 
     private final World world;
     private final Dice dice;
@@ -131,7 +134,8 @@ public final class Simulation {
     /** Chooses the liars' victims, and which of each pair of twins each other machine deals with. */
     private void pickSides() {
         List<Integer> honest = dice.shuffled(exchange.stage().auditor().cast().honest());
-        List<Integer> victims = honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
+        List<Integer> victims =
+                honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
         exchange.conspiracy().targets(victims);
         world.trace("liars", () -> "target " + victims);
     }
@@ -169,8 +173,10 @@ public final class Simulation {
      * while. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
      */
     private boolean awaitAQuorumOfHonestVoters() {
-        BooleanSupplier hasQuorum = () ->
-                exchange.honest().stream().filter(machine -> !machine.drives().isDamaged()).count() >= founders.quorum();
+        BooleanSupplier hasQuorum = () -> exchange.honest().stream()
+                        .filter(machine -> !machine.drives().isDamaged())
+                        .count()
+                >= founders.quorum();
         exchange.conspiracy().setLying(false);
         boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
         exchange.conspiracy().setLying(true);
@@ -178,7 +184,9 @@ public final class Simulation {
     }
 
     private void readFromOneMemberAlone() {
-        Machine alone = dice.oneOf(exchange.honest().stream().filter(machine -> !machine.drives().isRotten()).toList());
+        Machine alone = dice.oneOf(exchange.honest().stream()
+                .filter(machine -> !machine.drives().isRotten())
+                .toList());
         exchange.machines().stream().filter(machine -> !machine.equals(alone)).forEach(Machine::cutPower);
         if (dice.nextBoolean()) {
             alone.cutPower();
@@ -200,7 +208,8 @@ public final class Simulation {
         Invariant.P5_READABLE_WHEN_CUT_OFF.require(
                 exchange.reaches(() -> reader.received().size() >= held, SimulatedExchange.PATIENCE_MICROS)
                         && reader.received().stream().allMatch(Message::possiblyStale),
-                () -> alone + " served " + reader.received().size() + " of " + held + " messages, or served them as fresh");
+                () -> alone + " served " + reader.received().size() + " of " + held
+                        + " messages, or served them as fresh");
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
                 !hopeless.isAcknowledged(), () -> alone + " alone acknowledged a message");
     }

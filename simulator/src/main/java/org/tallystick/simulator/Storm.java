@@ -104,7 +104,8 @@ final class Storm {
     }
 
     private List<Machine> someMachines() {
-        return dice.shuffled(exchange.machines()).subList(0, dice.nextInt(1, exchange.machines().size()));
+        return dice.shuffled(exchange.machines())
+                .subList(0, dice.nextInt(1, exchange.machines().size()));
     }
 
     private void changeWeather() {
@@ -162,7 +163,9 @@ final class Storm {
         Machine machine = anyMachine();
         boolean jumps = dice.nextBoolean();
         world.record(jumps ? Fault.CLOCK_JUMP : Fault.CLOCK_SKEW, machine);
-        machine.clock().setDateError(jumps ? dice.oneOf(List.of(-86_400_000L, -45_000L, 45_000L)) : dice.nextLong(-20_000, 20_000));
+        machine.clock()
+                .setDateError(
+                        jumps ? dice.oneOf(List.of(-86_400_000L, -45_000L, 45_000L)) : dice.nextLong(-20_000, 20_000));
     }
 
     private void crash(Machine machine) {
@@ -197,7 +200,8 @@ final class Storm {
     private void damageADisk() {
         Machine machine = dice.oneOf(exchange.honest());
         if (dice.chance(0.3)) {
-            backups.computeIfAbsent(machine, _ -> new ArrayList<>()).add(machine.drives().backUp());
+            backups.computeIfAbsent(machine, _ -> new ArrayList<>())
+                    .add(machine.drives().backUp());
             afterAWhile(() -> damage(machine));
         } else {
             damage(machine);
@@ -231,7 +235,8 @@ final class Storm {
                 .filter(other -> !other.equals(machine))
                 .map(Machine::drives)
                 .toList();
-        return others.stream().filter(Drives::isImpaired).count() < exchange.stage().founders().maxFaulty()
+        return others.stream().filter(Drives::isImpaired).count()
+                        < exchange.stage().founders().maxFaulty()
                 && others.stream().noneMatch(Drives::mayNeedAWitness);
     }
 }

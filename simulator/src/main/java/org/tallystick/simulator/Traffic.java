@@ -73,7 +73,8 @@ final class Traffic {
     private Optional<TopicPartition> anyPartition() {
         return topics.isEmpty()
                 ? Optional.empty()
-                : Optional.of(dice.oneOf(topics)).map(topic -> new TopicPartition(topic.name(), dice.nextInt(topic.partitionCount())));
+                : Optional.of(dice.oneOf(topics))
+                        .map(topic -> new TopicPartition(topic.name(), dice.nextInt(topic.partitionCount())));
     }
 
     void burst() {
@@ -84,13 +85,18 @@ final class Traffic {
         long gapMicros = dice.anyScale(20, 5 * World.MILLISECOND);
         for (int i = dice.nextInt(largestBurst); i >= 0; i--) {
             long delayMicros = i * gapMicros;
-            (dice.chance(0.7) ? favourite : anyPartition()).ifPresent(partition -> world.after(
-                    delayMicros, () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
+            (dice.chance(0.7) ? favourite : anyPartition())
+                    .ifPresent(partition -> world.after(
+                            delayMicros,
+                            () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
         }
     }
 
     private Topic topicOf(TopicPartition partition) {
-        return topics.stream().filter(topic -> topic.name().equals(partition.topic())).findFirst().orElseThrow();
+        return topics.stream()
+                .filter(topic -> topic.name().equals(partition.topic()))
+                .findFirst()
+                .orElseThrow();
     }
 
     void publishEverywhere() {
@@ -110,13 +116,15 @@ final class Traffic {
     }
 
     private void cheat() {
-        anyPartition().map(partition -> topicOf(partition).partitionId(partition.partition())).ifPresent(partition -> {
-            RogueApp rogue = exchange.conspiracy().rogueApp();
-            if (dice.nextBoolean()) {
-                rogue.publishWithBadTags(partition, dice.nextInt(members));
-            } else {
-                rogue.publishTwoVersions(partition, dice.nextInt(members), dice.nextInt(members));
-            }
-        });
+        anyPartition()
+                .map(partition -> topicOf(partition).partitionId(partition.partition()))
+                .ifPresent(partition -> {
+                    RogueApp rogue = exchange.conspiracy().rogueApp();
+                    if (dice.nextBoolean()) {
+                        rogue.publishWithBadTags(partition, dice.nextInt(members));
+                    } else {
+                        rogue.publishTwoVersions(partition, dice.nextInt(members), dice.nextInt(members));
+                    }
+                });
     }
 }

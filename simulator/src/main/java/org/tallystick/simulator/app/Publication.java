@@ -13,7 +13,9 @@ public final class Publication {
     final Topic topic;
     final int partitionIndex;
     final int paddingBytes;
-    @Nullable Receipt receipt;
+
+    @Nullable
+    Receipt receipt;
 
     Publication(String text, Topic topic, int partitionIndex, int paddingBytes) {
         this.text = text;

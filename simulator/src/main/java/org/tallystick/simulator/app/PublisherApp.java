@@ -46,7 +46,9 @@ public final class PublisherApp implements App {
 
     public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
         var publication = new Publication(text, topic, partitionIndex, paddingBytes);
-        byPartition.computeIfAbsent(publication.partition(), _ -> new ArrayList<>()).add(publication);
+        byPartition
+                .computeIfAbsent(publication.partition(), _ -> new ArrayList<>())
+                .add(publication);
         send(publication, publication.message());
         return publication;
     }
@@ -108,7 +110,10 @@ public final class PublisherApp implements App {
         List<Publication> unacknowledged = List.copyOf(waiting);
         waiting.clear();
         if (keepsAnOutbox) {
-            byPartition.values().forEach(sent -> sent.stream().filter(unacknowledged::contains).forEach(this::resend));
+            byPartition
+                    .values()
+                    .forEach(sent ->
+                            sent.stream().filter(unacknowledged::contains).forEach(this::resend));
         } else {
             hasForgotten |= !unacknowledged.isEmpty();
         }
@@ -121,6 +126,8 @@ public final class PublisherApp implements App {
 
     @Override
     public Optional<String> unfinished() {
-        return waiting.stream().findFirst().map(first -> "'" + first.text + "' is not acknowledged in partition " + first.partition());
+        return waiting.stream()
+                .findFirst()
+                .map(first -> "'" + first.text + "' is not acknowledged in partition " + first.partition());
     }
 }

@@ -83,7 +83,9 @@ public final class SubscriberApp implements App {
     }
 
     public List<String> texts() {
-        return received.stream().map(message -> AppAudit.textOf(message.record())).toList();
+        return received.stream()
+                .map(message -> AppAudit.textOf(message.record()))
+                .toList();
     }
 
     @Override

@@ -94,7 +94,9 @@ public final class AppAudit {
                 () -> "'" + text + "' got a false " + receipt);
         long sentAt = Objects.requireNonNull(sent.get(text)).atMicros;
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
-                cast.isQuorumWithLiars(cast.honest().stream().filter(member -> lastVoteMicros[member] > sentAt).count()),
+                cast.isQuorumWithLiars(cast.honest().stream()
+                        .filter(member -> lastVoteMicros[member] > sentAt)
+                        .count()),
                 () -> "too few members have voted since '" + text + "' was sent");
         world.coverage().count(Milestone.MESSAGE_ACKNOWLEDGED);
     }
@@ -129,7 +131,9 @@ public final class AppAudit {
     }
 
     private @Nullable Logged at(int partition, long offset) {
-        return offset < endOffset(partition) ? logs.getOrDefault(partition, List.of()).get((int) offset) : null;
+        return offset < endOffset(partition)
+                ? logs.getOrDefault(partition, List.of()).get((int) offset)
+                : null;
     }
 
     /** A message's text is its key. Its value is padding. */

@@ -134,7 +134,8 @@ public final class Auditor {
         int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
         Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
                 cast.isQuorumWithLiars(commits),
-                () -> cast.nameOf(member) + " certified " + Describe.batch(last) + " on " + commits + " honest commits");
+                () -> cast.nameOf(member) + " certified " + Describe.batch(last) + " on " + commits
+                        + " honest commits");
         log.onCertified(member, range).forEach(apps::onCertified);
     }
 
@@ -146,15 +147,19 @@ public final class Auditor {
                     world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
                 }
             }
-            case Envelope envelope when cast.isHonest(member) -> envelope.statements().stream()
-                    .sorted(Comparator.comparingInt(Auditor::causalOrder))
-                    .forEachOrdered(statement -> onStatement(member, statement));
-            case NewViews starts when cast.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
+            case Envelope envelope
+            when cast.isHonest(member) ->
+                envelope.statements().stream()
+                        .sorted(Comparator.comparingInt(Auditor::causalOrder))
+                        .forEachOrdered(statement -> onStatement(member, statement));
+            case NewViews starts
+            when cast.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
             case LockChain chain -> {
                 chain.batches().forEach(chronicle::add);
                 world.coverage().count(Milestone.LOCK_FETCHED);
             }
-            case HistoryReply reply when !reply.ranges().isEmpty() -> world.coverage().count(Milestone.HISTORY_FETCHED);
+            case HistoryReply reply
+            when !reply.ranges().isEmpty() -> world.coverage().count(Milestone.HISTORY_FETCHED);
             default -> {}
         }
     }
@@ -205,9 +210,12 @@ public final class Auditor {
     private void onNewView(int member, NewView start) {
         if (begun.add(new Term(start.partition(), start.view()))) {
             world.record(Milestone.VIEW_CHANGE, cast.nameOf(member));
-            long inherited = start.base().height() - chronicle.log(start.partition()).size();
+            long inherited =
+                    start.base().height() - chronicle.log(start.partition()).size();
             if (inherited > 0) {
-                world.record(inherited > 1 ? Milestone.LONG_CHAIN_INHERITED : Milestone.CHAIN_INHERITED, cast.nameOf(member));
+                world.record(
+                        inherited > 1 ? Milestone.LONG_CHAIN_INHERITED : Milestone.CHAIN_INHERITED,
+                        cast.nameOf(member));
             }
         }
     }

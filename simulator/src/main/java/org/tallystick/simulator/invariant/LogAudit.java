@@ -48,7 +48,9 @@ final class LogAudit {
         for (Batch batch : range.batches()) {
             boolean isFresh = batch.height() > log.size();
             Invariant.P2_ONE_LOG.require(
-                    isFresh ? follows(parent, batch.header()) : chronicle.isCertified(batch.partition(), batch.height(), batch.hash()),
+                    isFresh
+                            ? follows(parent, batch.header())
+                            : chronicle.isCertified(batch.partition(), batch.height(), batch.hash()),
                     () -> cast.nameOf(member) + " certified " + Describe.batch(batch) + ", which is not on the chain");
             if (isFresh) {
                 checkContents(batch);
@@ -77,7 +79,8 @@ final class LogAudit {
     private void checkContents(Batch batch) {
         Invariant.NO_FALSE_DATE.require(
                 batch.header().timeMillis() <= latestDateAllowed
-                        && batch.header().governanceHeight() <= chronicle.log(Catalog.GOVERNANCE_PARTITION).size(),
+                        && batch.header().governanceHeight()
+                                <= chronicle.log(Catalog.GOVERNANCE_PARTITION).size(),
                 () -> "certified " + batch.header());
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
@@ -105,7 +108,9 @@ final class LogAudit {
         for (Batch batch : chronicle.log(head.partition()).subList(0, (int) head.height())) {
             for (Slice slice : batch.slices()) {
                 SliceHeader header = slice.header();
-                expected.put(header.publisher(), new SequenceState(header.session(), header.firstSequence() + header.count()));
+                expected.put(
+                        header.publisher(),
+                        new SequenceState(header.session(), header.firstSequence() + header.count()));
             }
         }
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(

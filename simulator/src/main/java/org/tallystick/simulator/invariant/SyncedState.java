@@ -24,9 +24,15 @@ final class SyncedState {
     static final class Partition {
         long view;
         long certifiedHeight;
-        @Nullable Leaf prepared;
-        @Nullable Leaf committed;
-        @Nullable Leaf lock;
+
+        @Nullable
+        Leaf prepared;
+
+        @Nullable
+        Leaf committed;
+
+        @Nullable
+        Leaf lock;
     }
 
     private final Chronicle chronicle;
@@ -42,7 +48,8 @@ final class SyncedState {
         for (RecoveredPartition found : recovered.partitions()) {
             Partition partition = partition(found.partition());
             partition.view = found.view();
-            partition.certifiedHeight = found.certified() == null ? 0 : found.certified().height();
+            partition.certifiedHeight =
+                    found.certified() == null ? 0 : found.certified().height();
             partition.prepared = found.prepared();
             partition.committed = found.committed();
             partition.lock = found.lock() == null ? null : found.lock().leaf();
@@ -71,11 +78,14 @@ final class SyncedState {
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
-                indexes.stream().forEach(i -> prove(quorum.phase(), quorum.bundle().leaves().get(i)));
+                indexes.stream()
+                        .forEach(i ->
+                                prove(quorum.phase(), quorum.bundle().leaves().get(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), proof.leaf());
             case JournalRecord.View view -> partition(view.partition()).view = view.view();
             case JournalRecord.Counter(long value) -> counter = value;
-            case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress.statement().counter());
+            case JournalRecord.Witnessed(var progress) ->
+                witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Amnesia _ -> {}
         }
     }

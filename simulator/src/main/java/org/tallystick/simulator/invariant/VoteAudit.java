@@ -24,8 +24,13 @@ final class VoteAudit {
     private static final class Voter {
         final Map<Long, Leaf> prepared = new HashMap<>();
         final Map<Long, Leaf> committed = new HashMap<>();
-        @Nullable Leaf attested;
-        @Nullable Leaf lockOwed;
+
+        @Nullable
+        Leaf attested;
+
+        @Nullable
+        Leaf lockOwed;
+
         long reportedView;
     }
 
@@ -95,7 +100,8 @@ final class VoteAudit {
     private void requireSurvival(Leaf lock, Leaf later) {
         Invariant.LOCKS_SURVIVE_VIEW_CHANGES.require(
                 chronicle.covers(later, lock),
-                () -> "f+1 honest members committed " + Describe.leaf(lock) + ", yet one prepared " + Describe.leaf(later));
+                () -> "f+1 honest members committed " + Describe.leaf(lock) + ", yet one prepared "
+                        + Describe.leaf(later));
     }
 
     private int count(Leaf leaf, Function<Voter, Map<Long, Leaf>> votes) {

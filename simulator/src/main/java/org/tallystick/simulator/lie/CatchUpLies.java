@@ -32,9 +32,12 @@ final class CatchUpLies implements Tactics {
         return switch (message) {
             case Heartbeat heartbeat -> List.of(falsify(heartbeat));
             case HistoryReply _, LockChain _ when liar.tells(Lie.HISTORY_WITHHELD) -> List.of();
-            case HistoryReply reply when !reply.ranges().isEmpty() && liar.tells(Lie.HISTORY_ALTERED) ->
-                List.of(new HistoryReply(reply.id(), List.of(falsify(reply.ranges().getFirst()))));
-            case LockChain chain when !chain.batches().isEmpty() && liar.tells(Lie.HISTORY_ALTERED) -> {
+            case HistoryReply reply
+            when !reply.ranges().isEmpty() && liar.tells(Lie.HISTORY_ALTERED) ->
+                List.of(new HistoryReply(
+                        reply.id(), List.of(falsify(reply.ranges().getFirst()))));
+            case LockChain chain
+            when !chain.batches().isEmpty() && liar.tells(Lie.HISTORY_ALTERED) -> {
                 Batch forged = gang.forger.altered(chain.batches().getLast());
                 Leaf leaf = Leaf.of(chain.proof().leaf().view(), forged);
                 yield List.of(new LockChain(gang.forger.proof(Phase.PREPARE, leaf, gang.members()), List.of(forged)));

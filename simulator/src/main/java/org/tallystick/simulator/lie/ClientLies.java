@@ -1,7 +1,5 @@
 package org.tallystick.simulator.lie;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Batch;
@@ -28,11 +26,14 @@ final class ClientLies implements Tactics {
         return switch (answer) {
             case ToClient.Deliver deliver -> falsify(deliver);
             case ToClient.Logged logged when liar.tells(Lie.FALSE_ACKNOWLEDGEMENT) -> List.of(falsify(logged));
-            case ToClient.Logged logged when liar.tells(Lie.FALSE_REFUSAL) ->
+            case ToClient.Logged logged
+            when liar.tells(Lie.FALSE_REFUSAL) ->
                 List.of(ToClient.Refused.of(logged.proof().header(), gang.dice.oneOf(List.of(Refusal.values()))));
-            case ToClient.Latest latest when latest.proof() != null && liar.tells(Lie.OLD_SEQUENCE_NUMBER) ->
+            case ToClient.Latest latest
+            when latest.proof() != null && liar.tells(Lie.OLD_SEQUENCE_NUMBER) ->
                 List.of(new ToClient.Latest(latest.id(), latest.partition(), olderThan(latest.proof())));
-            case ToClient.Heads heads when liar.tells(Lie.FALSE_ANSWER) -> {
+            case ToClient.Heads heads
+            when liar.tells(Lie.FALSE_ANSWER) -> {
                 long height = gang.dice.nextBoolean() ? 0 : 1_000;
                 yield List.of(new ToClient.Heads(
                         heads.id(),
@@ -40,10 +41,12 @@ final class ClientLies implements Tactics {
                                 .map(real -> new PartitionHeight(real.partition(), height))
                                 .toList()));
             }
-            case ToClient.Located located when liar.tells(Lie.FALSE_ANSWER) ->
-                List.of(new ToClient.Located(located.id(), located.partition(), gang.dice.nextLong(located.height() + 3)));
-            case ToClient.HeadProof head when liar.tells(Lie.FALSE_ANSWER) ->
-                List.of(new ToClient.HeadProof(head.id(), head.partition(), null));
+            case ToClient.Located located
+            when liar.tells(Lie.FALSE_ANSWER) ->
+                List.of(new ToClient.Located(
+                        located.id(), located.partition(), gang.dice.nextLong(located.height() + 3)));
+            case ToClient.HeadProof head
+            when liar.tells(Lie.FALSE_ANSWER) -> List.of(new ToClient.HeadProof(head.id(), head.partition(), null));
             default -> List.of(answer);
         };
     }
@@ -61,7 +64,9 @@ final class ClientLies implements Tactics {
         }
         if (liar.tells(Lie.DELIVERY_SKIPPED)) {
             List<Batch> rest = range.batches().subList(1, range.batches().size());
-            return rest.isEmpty() ? List.of() : List.of(new ToClient.Deliver(new CertifiedRange(rest, range.certificate())));
+            return rest.isEmpty()
+                    ? List.of()
+                    : List.of(new ToClient.Deliver(new CertifiedRange(rest, range.certificate())));
         }
         List<CertifiedRange> earlier = gang.chronicle.ranges(range.partition());
         if (!earlier.isEmpty() && liar.tells(Lie.DELIVERY_REPEATED)) {
@@ -80,7 +85,8 @@ final class ClientLies implements Tactics {
             return new ToClient.Logged(shifted, logged.recordHashes());
         }
         Batch again = Forger.rival(batch, batch.head());
-        var range = new CertifiedRange(List.of(again), gang.forger.proof(Phase.ATTEST, Leaf.of(0, again), gang.members()));
+        var range =
+                new CertifiedRange(List.of(again), gang.forger.proof(Phase.ATTEST, Leaf.of(0, again), gang.members()));
         return ToClient.Logged.of(range, 0, real.path().index());
     }
 

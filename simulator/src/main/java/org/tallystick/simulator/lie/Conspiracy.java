@@ -1,8 +1,5 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.machine.Network;
-import org.tallystick.simulator.machine.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +7,9 @@ import java.util.List;
 import java.util.Set;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.Network;
+import org.tallystick.simulator.machine.Stage;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;

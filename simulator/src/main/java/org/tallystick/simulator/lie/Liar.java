@@ -1,6 +1,5 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.simulator.machine.Machine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.World;
 
 /** One lying machine: its repertoire, and the families of tactics that act it out. */
@@ -36,8 +36,8 @@ public final class Liar implements Conduct {
         this.eagerness = eagerness;
         repertoire.addAll(lies);
         votes = new VoteLies(this);
-        tactics = List.of(
-                new ProposalLies(this), new ViewLies(this), votes, new CatchUpLies(this), new ClientLies(this));
+        tactics =
+                List.of(new ProposalLies(this), new ViewLies(this), votes, new CatchUpLies(this), new ClientLies(this));
         gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.simulator.lie;
 
-
 /** Everything that a liar can do. A lie is counted only when it reaches the network. */
 public enum Lie {
     /** Two machines run with one member's key. */

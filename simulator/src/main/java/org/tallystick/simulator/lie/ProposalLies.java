@@ -56,7 +56,8 @@ final class ProposalLies implements Tactics {
         Stories both = stories.computeIfAbsent(honest.bundle().id(), _ -> storiesFor(honest));
         Proposal proposal = gang.isVictim(peer) ? both.forVictims : both.forOthers;
         if (liar.tells(Lie.PROPOSAL_DRAGGED)) {
-            gang.world.after(gang.dice.anyScale(100 * World.MILLISECOND, 3 * World.SECOND), () -> liar.send(peer, proposal));
+            gang.world.after(
+                    gang.dice.anyScale(100 * World.MILLISECOND, 3 * World.SECOND), () -> liar.send(peer, proposal));
             return List.of();
         }
         // Now and then a peer hears both stories.
@@ -105,28 +106,29 @@ final class ProposalLies implements Tactics {
         Batch real = entry.batch();
         ChainHead parent = Forger.parentOf(real);
         long time = real.header().timeMillis();
-        Batch corrupt =
-                switch (lie) {
-                    case FORGED_SLICE, FORGED_SLICE_CALLED_INHERITED -> gang.forger.altered(real);
-                    case GOOD_TAGS_ON_A_BAD_SIGNATURE -> withUnsignedSlice(real);
-                    case REPLAYED_SLICE -> withOldSlice(real);
-                    case SKIPPED_SLICE -> withoutAPredecessor(real);
-                    case FALSE_DATE -> Forger.rebuild(real, parent, time + YEAR_MILLIS, real.slices());
-                    case FALSE_GOVERNANCE_HEIGHT ->
-                        Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
-                    default -> {
-                        long offset = parent.nextOffset() + 1;
-                        var gap = new ChainHead(real.partition(), parent.height(), offset, 0, 0, parent.hash());
-                        yield Forger.rebuild(real, gap, time, real.slices());
-                    }
-                };
+        Batch corrupt = switch (lie) {
+            case FORGED_SLICE, FORGED_SLICE_CALLED_INHERITED -> gang.forger.altered(real);
+            case GOOD_TAGS_ON_A_BAD_SIGNATURE -> withUnsignedSlice(real);
+            case REPLAYED_SLICE -> withOldSlice(real);
+            case SKIPPED_SLICE -> withoutAPredecessor(real);
+            case FALSE_DATE -> Forger.rebuild(real, parent, time + YEAR_MILLIS, real.slices());
+            case FALSE_GOVERNANCE_HEIGHT ->
+                Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
+            default -> {
+                long offset = parent.nextOffset() + 1;
+                var gap = new ChainHead(real.partition(), parent.height(), offset, 0, 0, parent.hash());
+                yield Forger.rebuild(real, gap, time, real.slices());
+            }
+        };
         if (corrupt == null) {
             return null;
         }
         return lie == Lie.FORGED_SLICE_CALLED_INHERITED
                 ? new Proposal.Entry(entry.view(), corrupt, List.of())
                 : gang.forger.entry(
-                        entry.view(), corrupt, gang.chronicle.admissionOf(real.slices().getFirst()).orElse(null));
+                        entry.view(),
+                        corrupt,
+                        gang.chronicle.admissionOf(real.slices().getFirst()).orElse(null));
     }
 
     /** Aardvark's attack. The victims can never accept the batch, unless a later view inherits it. */
@@ -169,7 +171,8 @@ final class ProposalLies implements Tactics {
             liar.broadcast(backed(List.of(rivalOf(new Proposal.Entry(view, entry.batch(), List.of())))));
         }
         if (message instanceof Relay relay) {
-            List<Submission> allowed = relay.submissions().stream().filter(this::allows).toList();
+            List<Submission> allowed =
+                    relay.submissions().stream().filter(this::allows).toList();
             return allowed.isEmpty() ? List.of() : List.of(new Relay(allowed));
         }
         return List.of(message);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.tallystick.client.engine.Network.Receiver;
-import org.tallystick.client.model.Content;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Admission;
@@ -75,9 +74,11 @@ public final class RogueApp {
 
     private Submission submission(int instance, int partition, boolean isSigned, IntPredicate hasGoodTag) {
         Records records = Records.of(List.of(stage.dice().bytes(16)));
-        var header = new SliceHeader(new PublisherId(app.credential().app(), instance), partition, 0, 0, 1, records.root());
+        var header =
+                new SliceHeader(new PublisherId(app.credential().app(), instance), partition, 0, 0, 1, records.root());
         Digest exchange = stage.founders().roster().exchange();
-        Authorship authorship = Authorship.sign(isSigned ? exchange : records.root(), app.keys().signing(), List.of(header))
+        Authorship authorship = Authorship.sign(
+                        isSigned ? exchange : records.root(), app.keys().signing(), List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
         Admission admission = Admission.of(app.credential(), tagKeys(), slice);
@@ -93,8 +94,12 @@ public final class RogueApp {
         if (tagKeys.isEmpty()) {
             Roster roster = stage.founders().roster();
             for (NodeEntry node : roster.group(0).nodes()) {
-                tagKeys.add(app.keys().agreement()
-                        .agree(node.keys().agreement(), roster.exchange(), app.credential().app())
+                tagKeys.add(app.keys()
+                        .agreement()
+                        .agree(
+                                node.keys().agreement(),
+                                roster.exchange(),
+                                app.credential().app())
                         .orElseThrow());
             }
         }

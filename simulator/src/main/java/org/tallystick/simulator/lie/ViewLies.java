@@ -44,7 +44,8 @@ final class ViewLies implements Tactics {
         }
         return switch (message) {
             case Envelope envelope -> List.of(withFalseReports(envelope));
-            case NewViews starts -> gang.isVictim(peer) && liar.tells(Lie.NEW_VIEW_WITHHELD) ? List.of() : plot(peer, starts);
+            case NewViews starts ->
+                gang.isVictim(peer) && liar.tells(Lie.NEW_VIEW_WITHHELD) ? List.of() : plot(peer, starts);
             case Proposal proposal when proposal.entries().stream().anyMatch(this::isReplaced) -> List.of();
             default -> List.of(message);
         };
@@ -65,7 +66,8 @@ final class ViewLies implements Tactics {
     private Statement falsify(Statement.Report report) {
         int partition = report.partition();
         if (liar.tells(Lie.LOCK_HIDDEN)) {
-            Digest genesis = ChainHead.genesis(gang.founders.roster().exchange(), partition).hash();
+            Digest genesis = ChainHead.genesis(gang.founders.roster().exchange(), partition)
+                    .hash();
             return new Statement.Report(report.view(), new Leaf(partition, 0, 0, genesis), report.echoes());
         }
         if (liar.tells(Lie.LOCK_INVENTED)) {
@@ -112,9 +114,12 @@ final class ViewLies implements Tactics {
         }
         Batch parent = gang.chronicle.batch(base.header().parent()).orElse(null);
         if (parent != null && liar.tells(Lie.INHERITED_CHAIN_CUT_SHORT)) {
-            return new Plot(start, proposalOf(gang.dice.nextBoolean()
-                    ? new Proposal.Entry(start.view(), parent, List.of())
-                    : gang.forger.entry(start.view(), parent, null)));
+            return new Plot(
+                    start,
+                    proposalOf(
+                            gang.dice.nextBoolean()
+                                    ? new Proposal.Entry(start.view(), parent, List.of())
+                                    : gang.forger.entry(start.view(), parent, null)));
         }
         return new Plot(start, null);
     }
@@ -137,7 +142,8 @@ final class ViewLies implements Tactics {
         var reports = new ArrayList<Signed<Statement.Report>>();
         for (int member : gang.members()) {
             var report = new Statement.Report(start.view(), base, List.of());
-            reports.add(new Signed<>(report, gang.forger.envelope(member, List.of(report)).endorsementOf(0)));
+            reports.add(new Signed<>(
+                    report, gang.forger.envelope(member, List.of(report)).endorsementOf(0)));
         }
         start.reports().stream()
                 .filter(signed -> !signed.statement().lock().outranks(base))

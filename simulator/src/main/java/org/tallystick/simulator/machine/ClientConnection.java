@@ -41,9 +41,10 @@ public final class ClientConnection implements Connection {
         this.world = stage.world();
         this.name = app.name();
         this.receiver = receiver;
-        machine = stage.dice().oneOf(stage.network().machines().stream()
-                .filter(candidate -> candidate.member() == member)
-                .toList());
+        machine = stage.dice()
+                .oneOf(stage.network().machines().stream()
+                        .filter(candidate -> candidate.member() == member)
+                        .toList());
         node = machine.isHiddenFromApps() ? null : machine.process();
         if (node == null) {
             down(() -> breakWith("connection refused"));
@@ -147,7 +148,11 @@ public final class ClientConnection implements Connection {
 
         private static boolean speaksOfTheLog(ToClient answer) {
             return switch (answer) {
-                case ToClient.Deliver _, ToClient.Latest _, ToClient.Heads _, ToClient.HeadProof _, ToClient.Located _ -> true;
+                case ToClient.Deliver _,
+                        ToClient.Latest _,
+                        ToClient.Heads _,
+                        ToClient.HeadProof _,
+                        ToClient.Located _ -> true;
                 default -> false;
             };
         }

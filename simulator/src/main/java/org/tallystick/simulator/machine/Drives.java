@@ -202,7 +202,13 @@ public final class Drives {
     private boolean admitDamage(Backup damaged, Fault fault, boolean isStopped) {
         cancelFailure();
         RecoveredState left = Store.open(
-                        damaged.disk.copy(), damaged.index.copy(), seat, StoreOptions.TINY, _ -> {}, stage.dice(), _ -> {})
+                        damaged.disk.copy(),
+                        damaged.index.copy(),
+                        seat,
+                        StoreOptions.TINY,
+                        _ -> {},
+                        stage.dice(),
+                        _ -> {})
                 .recovered();
         if (isSilentLoss(left) && !(isStopped && isWitnessedAbove(left.counter()))) {
             return false;

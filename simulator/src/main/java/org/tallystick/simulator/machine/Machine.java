@@ -131,7 +131,9 @@ public final class Machine {
 
     /** True if it is current, and says that it votes in every partition. */
     public boolean isVoting() {
-        return process != null && is(Standing.CURRENT) && process.replica().status().abstaining() == 0;
+        return process != null
+                && is(Standing.CURRENT)
+                && process.replica().status().abstaining() == 0;
     }
 
     /** How far a partition is certified on its disk, or 0 while it is down. */
@@ -144,12 +146,16 @@ public final class Machine {
     }
 
     public String status() {
-        return name + " " + (process == null ? "is down" : process.replica().status() + " views " + new TreeMap<>(views()));
+        return name + " "
+                + (process == null ? "is down" : process.replica().status() + " views " + new TreeMap<>(views()));
     }
 
     /** Flips a bit in the last byte of a certified batch. */
     public void rotBatch(int partition, long height) {
-        BatchLocation place = Objects.requireNonNull(process).store().locate(partition, height).orElseThrow();
+        BatchLocation place = Objects.requireNonNull(process)
+                .store()
+                .locate(partition, height)
+                .orElseThrow();
         drives.rot(new SimulatedDisk.Bit(place.file(), (int) place.position() + place.length() - 1, 0), true);
     }
 
@@ -177,7 +183,8 @@ public final class Machine {
         return isHiddenFromApps;
     }
 
-    @Nullable NodeProcess process() {
+    @Nullable
+    NodeProcess process() {
         return process;
     }
 

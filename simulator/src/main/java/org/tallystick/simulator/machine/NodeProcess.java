@@ -74,14 +74,18 @@ final class NodeProcess implements Effects {
         this.machine = machine;
         Seat seat = machine.seat();
         PrivateKeys keys = stage.founders().nodeKeys(seat.member());
-        peers = stage.founders().members().stream().filter(peer -> peer != seat.member()).toList();
+        peers = stage.founders().members().stream()
+                .filter(peer -> peer != seat.member())
+                .toList();
         alarm = new Alarm(world, machine, () -> run(this::takeTurn));
         store = machine.drives().openStore(task -> after(machine.drives().drawBackgroundMicros(), task), this::note);
         RecoveredState recovered = store.recovered();
         recoveredCounter = recovered.counter();
         machine.drives().onRecovered(recovered);
         for (RecoveredPartition partition : recovered.partitions()) {
-            heights.put(partition.partition(), partition.certified() == null ? 0 : partition.certified().height());
+            heights.put(
+                    partition.partition(),
+                    partition.certified() == null ? 0 : partition.certified().height());
         }
         inspector = new Inspector(seat, keys.agreement(), stage.signatures());
         notary = new Notary(seat, keys.signing(), records -> machine.drives().append(store, records));
@@ -282,7 +286,8 @@ final class NodeProcess implements Effects {
 
         @Override
         public void execute(Runnable task) {
-            shardFreeMicros = Math.max(shardFreeMicros, world.nowMicros() + stage.dice().around(100));
+            shardFreeMicros =
+                    Math.max(shardFreeMicros, world.nowMicros() + stage.dice().around(100));
             after(shardFreeMicros - world.nowMicros(), task);
         }
 

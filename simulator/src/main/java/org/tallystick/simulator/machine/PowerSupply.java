@@ -1,6 +1,5 @@
 package org.tallystick.simulator.machine;
 
-
 /** Feeds a machine's disk and index, and can be set to fail between any two of their operations. */
 final class PowerSupply {
     private int operationsLeft = Integer.MAX_VALUE;

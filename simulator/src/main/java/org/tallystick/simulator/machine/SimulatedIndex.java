@@ -25,7 +25,9 @@ final class SimulatedIndex implements KeyValueStore {
     @Override
     public @Nullable Entry floor(byte[] key) {
         Map.Entry<byte[], byte[]> entry = current.floorEntry(key);
-        return entry == null ? null : new Entry(entry.getKey().clone(), entry.getValue().clone());
+        return entry == null
+                ? null
+                : new Entry(entry.getKey().clone(), entry.getValue().clone());
     }
 
     @Override

@@ -52,7 +52,9 @@ public final class Chronicle {
     public void certify(CertifiedRange range) {
         List<Batch> log = logs.computeIfAbsent(range.partition(), _ -> new ArrayList<>());
         if (range.last().height() > log.size()) {
-            range.batches().stream().filter(batch -> batch.height() > log.size()).forEachOrdered(log::add);
+            range.batches().stream()
+                    .filter(batch -> batch.height() > log.size())
+                    .forEachOrdered(log::add);
             certified.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(range);
         }
     }
@@ -87,7 +89,9 @@ public final class Chronicle {
 
     public boolean isCertified(int partition, long height, Digest hash) {
         List<Batch> log = log(partition);
-        return height >= 1 && height <= log.size() && log.get((int) height - 1).hash().equals(hash);
+        return height >= 1
+                && height <= log.size()
+                && log.get((int) height - 1).hash().equals(hash);
     }
 
     /** True if {@code later}'s batch is {@code earlier}'s, or descends from it. Views play no part. */

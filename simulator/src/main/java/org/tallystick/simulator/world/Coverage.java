@@ -8,9 +8,9 @@ import java.util.TreeMap;
 
 /** How often each fault, lie and milestone took place. It shows that a run did not pass by doing nothing. */
 public final class Coverage {
-    private final Map<Enum<?>, Long> counts = new TreeMap<>(
-            Comparator.<Enum<?>, String>comparing(what -> what.getDeclaringClass().getName())
-                    .thenComparing(Enum::ordinal));
+    private final Map<Enum<?>, Long> counts = new TreeMap<>(Comparator.<Enum<?>, String>comparing(
+                    what -> what.getDeclaringClass().getName())
+            .thenComparing(Enum::ordinal));
 
     public void count(Enum<?> what) {
         counts.merge(what, 1L, Long::sum);

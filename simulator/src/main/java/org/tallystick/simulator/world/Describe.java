@@ -56,7 +56,8 @@ public final class Describe {
             case ToClient.Latest latest -> "latest " + (latest.proof() == null ? "none" : sliceProof(latest.proof()));
             case ToClient.Deliver deliver -> "deliver " + range(deliver.range());
             case ToClient.HeadProof head ->
-                "head p" + head.partition() + " h" + (head.proof() == null ? 0 : head.proof().header().height());
+                "head p" + head.partition() + " h"
+                        + (head.proof() == null ? 0 : head.proof().header().height());
             default -> answer.toString();
         };
     }
@@ -65,8 +66,11 @@ public final class Describe {
         return switch (statement) {
             case Statement.Vote vote -> vote.phase() + all(chronicle.leavesOf(vote), Describe::leaf);
             case Statement.AskView ask -> (ask.blames() ? "BLAME p" : "ASK p") + ask.partition() + " v" + ask.view();
-            case Statement.Report report -> "REPORT v" + report.view() + " lock " + leaf(report.lock())
-                    + (report.echoes().isEmpty() ? "" : " echoes " + all(report.echoes(), echo -> "" + echo.member()));
+            case Statement.Report report ->
+                "REPORT v" + report.view() + " lock " + leaf(report.lock())
+                        + (report.echoes().isEmpty()
+                                ? ""
+                                : " echoes " + all(report.echoes(), echo -> "" + echo.member()));
             case Statement.Progress progress -> "#" + progress.counter();
         };
     }
@@ -80,7 +84,8 @@ public final class Describe {
     }
 
     public static String range(CertifiedRange range) {
-        return batch(range.last()) + (range.batches().size() > 1 ? " from h" + range.first().height() : "");
+        return batch(range.last())
+                + (range.batches().size() > 1 ? " from h" + range.first().height() : "");
     }
 
     public static String slice(SliceHeader slice) {
@@ -93,8 +98,8 @@ public final class Describe {
     }
 
     private static String entry(Proposal.Entry entry) {
-        return leaf(Leaf.of(entry.view(), entry.batch())) + " on " + hash(entry.batch().header().parent())
-                + (entry.admissions().isEmpty() ? " inherited" : "");
+        return leaf(Leaf.of(entry.view(), entry.batch())) + " on "
+                + hash(entry.batch().header().parent()) + (entry.admissions().isEmpty() ? " inherited" : "");
     }
 
     private static String proof(QuorumProof proof) {
@@ -108,7 +113,9 @@ public final class Describe {
     private static String heartbeat(Heartbeat heartbeat) {
         Heartbeat.Survey survey = heartbeat.survey();
         return (survey == null ? "heartbeat" : "survey")
-                + (survey == null || survey.lastSeen() == null ? "" : " saw #" + survey.lastSeen().statement().counter())
+                + (survey == null || survey.lastSeen() == null
+                        ? ""
+                        : " saw #" + survey.lastSeen().statement().counter())
                 + (heartbeat.fitToLead() ? "" : " unfit")
                 + (heartbeat.wantsSurvey() ? " asking " : " ")
                 + all(heartbeat.heights(), height -> "p" + height.partition() + " h" + height.height());

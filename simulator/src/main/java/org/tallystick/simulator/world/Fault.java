@@ -1,6 +1,5 @@
 package org.tallystick.simulator.world;
 
-
 /** What goes wrong by accident. */
 public enum Fault {
     MESSAGE_LOST,

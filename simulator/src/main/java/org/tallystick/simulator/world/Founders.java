@@ -18,8 +18,16 @@ import org.tallystick.ledger.roster.Roster;
 /** The members of a simulated exchange, with their secrets. They are the same for every seed, as keys are slow to make. */
 public final class Founders {
     private static final List<String> NAMES = List.of(
-            "customs", "north-port", "south-port", "shipping-line", "east-bank", "west-bank", "insurer", "railway",
-            "haulier", "surveyor");
+            "customs",
+            "north-port",
+            "south-port",
+            "shipping-line",
+            "east-bank",
+            "west-bank",
+            "insurer",
+            "railway",
+            "haulier",
+            "surveyor");
     private static final Map<Integer, Founders> BY_SIZE = new ConcurrentHashMap<>();
 
     /** An app's identity and secrets. */

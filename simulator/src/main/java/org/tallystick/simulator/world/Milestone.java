@@ -1,6 +1,5 @@
 package org.tallystick.simulator.world;
 
-
 /** Work that the exchange did, as seen from outside. */
 public enum Milestone {
     BATCH_CERTIFIED,

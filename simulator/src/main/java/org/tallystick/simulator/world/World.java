@@ -1,6 +1,5 @@
 package org.tallystick.simulator.world;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.PriorityQueue;
