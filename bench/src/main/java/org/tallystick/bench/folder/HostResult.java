@@ -1,5 +1,6 @@
 package org.tallystick.bench.folder;
 
+import org.tallystick.bench.workload.FaultSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,11 @@ public record HostResult(
         List<MemberSeries> members,
         List<FaultRecord> faults,
         @Nullable String problem) {
+
+    /** What each machine that applied the fault says about it. */
+    public static List<FaultRecord> recordsOf(FaultSpec fault, List<HostResult> hosts) {
+        return hosts.stream().flatMap(host -> host.faults().stream()).filter(record -> record.index() == fault.index()).toList();
+    }
 
     public record MemberSeries(int member, double peakRssMb, List<Second> seconds) {}
 

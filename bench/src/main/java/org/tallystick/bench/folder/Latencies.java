@@ -9,7 +9,7 @@ import org.HdrHistogram.Histogram;
 /** A mergeable histogram of latencies, precise to 1%, in which a sample may be infinite. Not thread-safe. */
 public final class Latencies {
     private final Histogram finite;
-    private long infinite;
+    private long expected;
 
     public Latencies() {
         this(new Histogram(2));
@@ -23,14 +23,14 @@ public final class Latencies {
         finite.recordValue(micros);
     }
 
-    /** Counts as infinite as many samples as are missing from the number expected. */
+    /** Adds to the number of samples there should be. Those that are never recorded count as infinite. */
     public void expect(long samples) {
-        infinite = Math.max(0, samples - finite.getTotalCount());
+        expected += samples;
     }
 
     public Latencies add(Latencies other) {
+        expected = count() + other.count();
         finite.add(other.finite);
-        infinite += other.infinite;
         return this;
     }
 
@@ -39,11 +39,11 @@ public final class Latencies {
     }
 
     public long infiniteCount() {
-        return infinite;
+        return count() - finiteCount();
     }
 
     public long count() {
-        return finiteCount() + infinite;
+        return Math.max(expected, finiteCount());
     }
 
     /** The smallest latency that this share of the samples does not exceed: NaN if there are none, perhaps infinite. */

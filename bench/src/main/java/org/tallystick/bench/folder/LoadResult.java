@@ -31,7 +31,9 @@ public record LoadResult(
             long heldForMemory,
             long errors,
             long resent,
-            long resendsAcknowledged) {}
+            long resendsAcknowledged) {
+ public Counts plus(Counts other) { return new Counts(dropped + other.dropped, droppedUnoffered + other.droppedUnoffered, heldForMemory + other.heldForMemory, errors + other.errors, resent + other.resent, resendsAcknowledged + other.resendsAcknowledged); }
+}
 
     /** @param busiestThread the share of the second for which the busiest thread ran */
     public record Second(double cpuSeconds, double busiestThread, double rssMb) {}

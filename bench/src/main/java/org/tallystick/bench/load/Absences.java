@@ -29,7 +29,7 @@ final class Absences extends Driver.Task {
             offline = !offline;
             subscriber.setOffline(offline);
         }
-        return Stream.concat(group.offline().stream(), group.stalled().stream())
+        return group.absences().stream()
                 .flatMapToLong(interval -> LongStream.of(interval.fromMicros(), interval.toMicros()))
                 .filter(time -> time > nowMicros)
                 .min()

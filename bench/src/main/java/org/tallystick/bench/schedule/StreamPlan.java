@@ -2,6 +2,7 @@ package org.tallystick.bench.schedule;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.SubscriberGroup;
 import org.tallystick.bench.workload.Workload;
@@ -11,7 +12,8 @@ public final class StreamPlan {
     private final int index;
     private final StreamSpec spec;
     private final int firstPartition;
-    private final List<SubscriberGroup> groupOfCopy;
+    private final int[] groupOfCopy;
+private final int liveCopies;
     final RateCurve rate;
     final Weights sizeRows;
 
@@ -19,9 +21,9 @@ public final class StreamPlan {
         this.index = index;
         this.spec = workload.streams().get(index);
         this.firstPartition = firstPartition;
-        groupOfCopy = spec.subscribers().stream()
-                .flatMap(group -> Collections.nCopies(group.copies(), group).stream())
-                .toList();
+        List<SubscriberGroup> groups = spec.subscribers();
+        groupOfCopy = IntStream.range(0, groups.size()).flatMap(group -> IntStream.range(0, groups.get(group).copies()).map(_ -> group)).toArray();
+        liveCopies = groups.stream().filter(SubscriberGroup::isLive).mapToInt(SubscriberGroup::copies).sum();
         rate = new RateCurve(spec.rate(), workload.scale(), workload.seconds());
         sizeRows = new Weights(
                 spec.size().stream().mapToDouble(StreamSpec.SizeRow::weight).toArray());
@@ -41,12 +43,20 @@ public final class StreamPlan {
 
     /** How many times the stream is read, over all its groups. Copies are numbered group by group. */
     public int copies() {
-        return groupOfCopy.size();
+        return groupOfCopy.length;
     }
 
     public SubscriberGroup groupOf(int copy) {
-        return groupOfCopy.get(copy);
+        return spec.subscribers().get(groupOfCopy[copy]);
     }
+
+    public int groupIndexOf(int copy) { return groupOfCopy[copy]; }
+
+    /** How many of the copies are read by subscribers that are never offline or stalled. */
+    public int liveCopies() { return liveCopies; }
+
+    public boolean holds(int partition) { return partition >= firstPartition && partition < firstPartition + spec.partitionCount(); }
+
 
     public double expectedMessages() {
         return rate.total();

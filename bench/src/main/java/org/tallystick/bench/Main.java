@@ -1,0 +1,12 @@
+package org.tallystick.bench;
+
+import org.tallystick.bench.run.BenchCommand;
+
+/** What {@code ./tally bench} runs. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(BenchCommand.execute(arguments));
+    }
+}

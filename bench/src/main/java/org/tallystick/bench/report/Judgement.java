@@ -1,0 +1,69 @@
+package org.tallystick.bench.report;
+
+import org.tallystick.bench.workload.FaultSpec;
+import org.tallystick.bench.folder.HostResult;
+import org.tallystick.checker.history.Fault;
+import org.tallystick.checker.history.Recorder;
+import java.nio.file.Files;
+import java.util.List;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.checker.Checker;
+import org.tallystick.checker.Rules;
+import org.tallystick.checker.Verdict;
+
+/** Hands a run's histories to the checker. */
+public final class Judgement {
+    private static final Duration FOR_EVER = Duration.ofDays(365);
+
+    private Judgement() {}
+
+    public static Verdict of(RunFolder folder, Target target) throws IOException {
+        Workload workload = folder.plan().workload();
+        recordFaults(folder, workload);
+        // Only liars can break P6 by keeping a message waiting. Without them, a long wait is overload or a stall, which
+        // the report shows as failed messages and infinite latency.
+        Rules rules = Rules.forMembers(Workload.MEMBERS)
+                .withReadBackFrom(Set.copyOf(workload.honestMembers()))
+                .withPatience(workload.hasLiars() ? duration(workload.timeout()) : FOR_EVER);
+        Double retention = workload.retention();
+        if (retention != null) {
+            rules = rules.withRetention(duration(retention));
+        }
+        return Checker.judge(
+                folder.results(),
+                target.rosterFile(folder.exchange()).map(rules::withRoster).orElse(rules));
+    }
+
+    /** A fault was certainly in force from when the last machine had applied it until the first began to lift it. */
+    private static void recordFaults(RunFolder folder, Workload workload) throws IOException {
+        List<HostResult> hosts = folder.hostResults();
+        Files.deleteIfExists(folder.results().resolve("faults.history"));
+        try (Recorder history = Recorder.create(folder.results(), "faults")) {
+            for (FaultSpec fault : workload.faults()) {
+                List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
+                if (!records.isEmpty()) {
+                    long from = records.stream().mapToLong(HostResult.FaultRecord::fromEpochMs).max().orElseThrow();
+                    long to = records.stream().mapToLong(HostResult.FaultRecord::toEpochMs).min().orElseThrow();
+                    history.fault(new Fault(effectOf(fault), Set.copyOf(fault.members()), from, Math.max(from, to)));
+                }
+            }
+        }
+    }
+
+    private static Fault.Effect effectOf(FaultSpec fault) {
+        return switch (fault.action()) {
+            case PAUSE, CRASH, WIPE -> Fault.Effect.DOWN;
+            case ISOLATE -> Fault.Effect.ISOLATED;
+            case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE -> Fault.Effect.MISBEHAVING;
+        };
+    }
+
+    private static Duration duration(double seconds) {
+        return Duration.ofMillis(Math.round(seconds * 1000));
+    }
+}

@@ -1,0 +1,230 @@
+package org.tallystick.bench.report;
+
+import java.util.function.ToDoubleFunction;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.folder.Json;
+import org.tallystick.bench.folder.LoadResult;
+import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.folder.RowFile;
+import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.Message;
+import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.Schedule;
+import org.tallystick.bench.schedule.StreamPlan;
+import org.tallystick.bench.schedule.SubscriberPlan;
+import org.tallystick.bench.workload.FaultSpec;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.checker.Verdict;
+
+/** Goes through every message that a run offered, delivered and acknowledged, and adds up the report. */
+public final class Merger {
+    private final RunFolder folder;
+    private final Plan plan;
+    private final Layout layout;
+    private final List<LoadResult> loads;
+    private final List<HostResult> hosts;
+    private final List<StreamFigures> streams;
+    private final List<FaultFigures> faults;
+    /** By stream, the figures that its messages count towards. */
+    private final List<List<Traffic>> listeners;
+
+    private Merger(RunFolder folder) throws IOException {
+        this.folder = folder;
+        plan = folder.plan();
+        layout = new Layout(plan.workload());
+        loads = folder.loadResults();
+        hosts = folder.hostResults();
+        streams = layout.streams().stream()
+                .map(stream -> new StreamFigures(layout, stream))
+                .toList();
+        faults = layout.workload().faults().stream().map(this::figuresOf).toList();
+        listeners = streams.stream()
+                .map(stream -> Stream.<Traffic>concat(Stream.of(stream), faults.stream()).toList())
+                .toList();
+    }
+
+    public static Report merge(RunFolder folder, Verdict verdict) throws IOException {
+        var merger = new Merger(folder);
+        merger.replayOffers();
+        merger.replayAnswers();
+        return merger.report(verdict);
+    }
+
+    private FaultFigures figuresOf(FaultSpec fault) {
+        List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
+        var leaders = new int[layout.partitionCount()];
+        Arrays.setAll(leaders, partition -> mostNamed(records, partition));
+        long fired = records.stream().mapToLong(HostResult.FaultRecord::fired).sum();
+        return new FaultFigures(layout, fault, fired, leaders);
+    }
+
+    /** Machines may disagree about a leader that is just changing. */
+    private static int mostNamed(List<HostResult.FaultRecord> records, int partition) {
+        var votes = new int[Workload.MEMBERS];
+        int winner = -1;
+        for (HostResult.FaultRecord record : records) {
+            int leader = record.leaders()[partition];
+            if (leader >= 0) {
+                votes[leader]++;
+                winner = winner < 0 || votes[leader] > votes[winner] ? leader : winner;
+            }
+        }
+        return winner;
+    }
+
+    private long cutMicros() {
+        return loads.stream().mapToLong(LoadResult::cutMicros).min().orElseThrow();
+    }
+
+    private void replayOffers() {
+        long cut = cutMicros();
+        for (PublisherPlan publisher : layout.publishers()) {
+            Schedule schedule = layout.scheduleOf(publisher);
+            for (Message next = schedule.next(); next != null && next.intendedMicros() < cut; next = schedule.next()) {
+                for (Traffic traffic : listeners.get(publisher.stream().index())) {
+                    traffic.offered(publisher, next.partition(), next.intendedMicros());
+                }
+            }
+        }
+    }
+
+    private void replayAnswers() throws IOException {
+        List<SubscriberPlan> subscribers = layout.subscribers();
+        List<PublisherPlan> publishers = layout.publishers();
+        for (int process = 0; process < loads.size(); process++) {
+            RowFile.read(folder.deliveriesFile(process), (index, partition, home, intended, latency) -> {
+                SubscriberPlan subscriber = subscribers.get((int) index);
+                for (Traffic traffic : listeners.get(subscriber.stream().index())) {
+                    traffic.delivered(subscriber, (int) partition, (int) home, intended, latency);
+                }
+            });
+            for (LoadResult.Gap gap : loads.get(process).gaps()) {
+                SubscriberPlan subscriber = subscribers.get(gap.subscriber());
+                streams.get(subscriber.stream().index())
+                        .skipped(subscriber, gap.partition(), gap.messages(), gap.atMicros());
+            }
+        }
+        for (int process = 0; process < loads.size(); process++) {
+            RowFile.read(folder.acknowledgementsFile(process), (index, partition, offset, intended, latency) -> {
+                PublisherPlan publisher = publishers.get((int) index);
+                for (Traffic traffic : listeners.get(publisher.stream().index())) {
+                    traffic.acknowledged(publisher, (int) partition, offset, intended, latency);
+                }
+            });
+        }
+    }
+
+    private Report report(Verdict verdict) throws IOException {
+        long endMicros = loads.stream().mapToLong(LoadResult::endMicros).max().orElseThrow();
+        var byName = new LinkedHashMap<String, Report.StreamReport>();
+        for (StreamPlan stream : layout.streams()) {
+            long violations = verdict.violationsByPartition().entrySet().stream()
+                    .filter(entry -> stream.holds(entry.getKey()))
+                    .mapToLong(Map.Entry::getValue)
+                    .sum();
+            byName.put(stream.spec().name(), streams.get(stream.index()).report(violations, endMicros));
+        }
+        List<HostResult.MemberSeries> members =
+                hosts.stream().flatMap(host -> host.members().stream()).toList();
+        Report.Totals totals = StreamFigures.totals(streams, verdict.violationCount());
+        Report.Generator generator = GeneratorFigures.of(plan, loads, hosts, totals.deliveryP99Ms());
+        return new Report(
+                run(endMicros),
+                summary(totals, members, generator),
+                problems(members),
+                byName,
+                faults.stream().map(FaultFigures::report).toList(),
+                byName.values().stream()
+                        .flatMap(stream -> stream.returning().stream())
+                        .mapToDouble(Report.ReturningGroup::catchUpSeconds)
+                        .max()
+                        .orElse(0),
+                generator,
+                verdict,
+                members,
+                layout.topics().stream().map(this::topic).toList());
+    }
+
+    private Report.Run run(long endMicros) throws IOException {
+        Workload workload = layout.workload();
+        long start = Json.read(folder.startFile(), RunFolder.Start.class).epochMicros();
+        return new Report.Run(
+                plan.name(),
+                plan.target(),
+                plan.scale(),
+                plan.clientScale(),
+                plan.shareVerification(),
+                workload.seed(),
+                Math.min(workload.seconds(), cutMicros() / 1e6),
+                workload.warmup(),
+                endMicros / 1e6,
+                Instant.ofEpochMilli(start / 1000).toString(),
+                layout.partitionCount(),
+                layout.publishers().size(),
+                layout.subscribers().size(),
+                plan.loadProcesses(),
+                plan.hosts(),
+                workload.honestMembers());
+    }
+
+    private Report.Summary summary(
+            Report.Totals totals, List<HostResult.MemberSeries> members, Report.Generator generator) {
+        return new Report.Summary(
+                totals,
+                members.stream()
+                        .mapToDouble(member -> afterWarmup(member.seconds(), HostResult.Second::cpuSeconds))
+                        .sum(),
+                afterWarmup(generator.seconds(), Report.GeneratorSecond::cpuSeconds),
+                members.stream().mapToDouble(HostResult.MemberSeries::peakRssMb).max().orElse(0),
+                members.stream()
+                        .flatMap(member -> member.seconds().stream())
+                        .mapToDouble(HostResult.Second::diskMb)
+                        .max()
+                        .orElse(0),
+                // Every member sees each change, so a sum would count it seven times.
+                members.stream()
+                        .mapToLong(member -> member.seconds().stream()
+                                .mapToLong(HostResult.Second::leaderChanges)
+                                .sum())
+                        .max()
+                        .orElse(0));
+    }
+
+    private <T> double afterWarmup(List<T> seconds, ToDoubleFunction<T> amount) {
+        double warmup = layout.workload().warmup();
+        return IntStream.range(0, seconds.size())
+                .mapToDouble(second -> amount.applyAsDouble(seconds.get(second)) * Math.clamp(second + 1 - warmup, 0, 1))
+                .sum();
+    }
+
+    private List<String> problems(List<HostResult.MemberSeries> members) {
+        var problems = new ArrayList<String>();
+        hosts.stream().map(HostResult::problem).filter(Objects::nonNull).forEach(problems::add);
+        if (members.size() < Workload.MEMBERS) {
+            problems.add("Only %d members' measurements are here. Copy the results folder of every machine."
+                    .formatted(members.size()));
+        }
+        return problems;
+    }
+
+    private Report.TopicReport topic(TopicSpec topic) {
+        StreamFigures stream = streams.get(layout.streamOf(topic.firstPartition()).index());
+        return new Report.TopicReport(
+                topic.name(),
+                IntStream.range(0, topic.partitions())
+                        .mapToObj(index -> stream.worstDeliveryMs(topic.firstPartition() + index))
+                        .toList());
+    }
+}

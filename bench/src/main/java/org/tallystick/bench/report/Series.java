@@ -1,0 +1,69 @@
+package org.tallystick.bench.report;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.SubscriberPlan;
+import org.tallystick.bench.workload.Interval;
+
+/** Outcomes by second of intended time within one interval, and in total within another. */
+final class Series implements Traffic {
+    private final int firstSecond;
+    private final Outcomes[] seconds;
+    private final long totalFromMicros;
+    private final long totalToMicros;
+    private final Outcomes total = new Outcomes();
+
+    Series(Interval shown, Interval totalled) {
+        firstSecond = (int) shown.from();
+        seconds = new Outcomes[Math.max(0, (int) Math.ceil(shown.to()) - firstSecond)];
+        Arrays.setAll(seconds, _ -> new Outcomes());
+        totalFromMicros = totalled.fromMicros();
+        totalToMicros = totalled.toMicros();
+    }
+
+    @Override
+    public void offered(PublisherPlan publisher, int partition, long intendedMicros) {
+        int copies = publisher.stream().liveCopies();
+        update(intendedMicros, outcomes -> outcomes.offered(copies));
+    }
+
+    @Override
+    public void delivered(
+            SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
+        update(intendedMicros, outcomes -> outcomes.delivered(subscriber.isLive(), latencyMicros));
+    }
+
+    @Override
+    public void acknowledged(
+            PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros) {
+        update(intendedMicros, outcomes -> outcomes.acknowledged(latencyMicros));
+    }
+
+    private void update(long intendedMicros, Consumer<Outcomes> change) {
+        int index = (int) (intendedMicros / 1_000_000) - firstSecond;
+        if (index >= 0 && index < seconds.length) {
+            change.accept(seconds[index]);
+        }
+        if (intendedMicros >= totalFromMicros && intendedMicros < totalToMicros) {
+            change.accept(total);
+        }
+    }
+
+    Outcomes total() {
+        return total;
+    }
+
+    long sum(ToLongFunction<Outcomes> count) {
+        return Arrays.stream(seconds).mapToLong(count).sum();
+    }
+
+    List<Report.Period> periods() {
+        return IntStream.range(0, seconds.length)
+                .mapToObj(index -> seconds[index].period(firstSecond + index))
+                .toList();
+    }
+}

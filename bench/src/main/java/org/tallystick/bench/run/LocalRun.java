@@ -1,0 +1,211 @@
+package org.tallystick.bench.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.tallystick.bench.folder.Json;
+import org.tallystick.bench.folder.LoadStatus;
+import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.folder.RunClock;
+import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.load.Reading;
+import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.report.Formats;
+import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.workload.Workload;
+
+/** A whole run on this machine: starts each of the {@link Parts} in turn, and shows how they are getting on. */
+final class LocalRun {
+    private static final long POLL_MILLIS = 200;
+    private static final long START_DELAY_MICROS = 2_000_000;
+    /** How long nothing must have been awaited before the run ends ahead of its deadline. */
+    private static final long SETTLE_MICROS = 1_000_000;
+
+    private static final Duration STEP_PATIENCE = Duration.ofMinutes(10);
+    private static final List<String> JAVA_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    private interface Condition {
+        boolean holds() throws IOException;
+    }
+
+    private final Plan plan;
+    private final Workload workload;
+    private final Workshop workshop;
+    private final RunFolder folder;
+    private final Progress progress = new Progress();
+    private final List<Workshop.Child> started = new ArrayList<>();
+
+    LocalRun(Plan plan, Workshop workshop) {
+        this.plan = plan;
+        this.workshop = workshop;
+        workload = plan.workload();
+        folder = workshop.folder();
+    }
+
+    /** Returns the exit code. */
+    int run(Path out) throws IOException, InterruptedException {
+        try {
+            warnIfDiskIsSmall();
+            progress.show("Starting seven members");
+            Parts.prepare(folder, plan);
+            started.add(workshop.start("nodes", JAVA_OPTIONS, List.of(), "nodes", "--logs", workshop.logs().toString()));
+            await("the members to start", () -> Files.exists(folder.nodesReadyFile()));
+
+            progress.show("Creating topics");
+            Workshop.Child topics = startClients("topics", 1, "topics");
+            await("the topics", () -> !topics.isAlive());
+
+            runLoad();
+            readBack();
+            workshop.stopChildren();
+            progress.show("Checking the history");
+        } finally {
+            progress.clear();
+        }
+        return Parts.report(folder, out);
+    }
+
+    private void warnIfDiskIsSmall() {
+        double needed = Workload.MEMBERS
+                * new Layout(workload)
+                        .streams().stream()
+                                .mapToDouble(stream -> stream.expectedMessages() * stream.spec().meanSizeBytes())
+                                .sum();
+        long free = folder.root().toFile().getUsableSpace();
+        if (needed > free) {
+            System.err.printf(
+                    "Seven copies of all messages take %.0f GB, and the disk has %.0f GB free. The load stops early if it runs short.%n",
+                    needed / 1e9, free / 1e9);
+        }
+    }
+
+    private void runLoad() throws IOException, InterruptedException {
+        var loads = new ArrayList<Workshop.Child>();
+        int processes = plan.loadProcesses();
+        for (int i = 0; i < processes; i++) {
+            loads.add(startClients("load-" + i, processes, "load", "--process", "" + i, "--threads", threads(processes)));
+        }
+        var layout = new Layout(workload);
+        int clients = layout.publishers().size() + layout.subscribers().size();
+        await("the clients to connect", () -> {
+            int connected = status().connected();
+            progress.show("Connecting", connected / (double) clients, Formats.count(connected) + " of " + Formats.count(clients) + " clients");
+            return connected == clients;
+        });
+
+        Json.write(folder.startFile(), new RunFolder.Start(RunClock.epochMicrosNow() + START_DELAY_MICROS));
+        follow(RunClock.await(folder, workload));
+        await("the results", () -> loads.stream().noneMatch(Workshop.Child::isAlive) && Files.exists(folder.hostResultFile(0)));
+    }
+
+    /** Shows the run's progress, and ends it as soon as every fault is over and every message has arrived. */
+    private void follow(RunClock clock) throws IOException, InterruptedException {
+        long lastFaultEnd = workload.faults().stream()
+                .mapToLong(fault -> fault.during().toMicros())
+                .max()
+                .orElse(0);
+        long busyUntil = Math.max(lastFaultEnd, Workload.micros(workload.seconds()));
+        while (!clock.isOver()) {
+            LoadStatus status = status();
+            long now = clock.micros();
+            if (!status.published() || status.received() < status.owed()) {
+                busyUntil = Math.max(busyUntil, now);
+            } else if (now > busyUntil + SETTLE_MICROS) {
+                Files.writeString(folder.finishedFile(), "");
+            }
+            progress.show("Running", now / (double) workload.deadlineMicros(), describe(now, status));
+            requireHealthyParts();
+            Thread.sleep(POLL_MILLIS);
+            clock.readSignals();
+        }
+    }
+
+    private String describe(long nowMicros, LoadStatus status) {
+        return "%d s, %s acknowledged, %s delivered%s%s"
+                .formatted(
+                        Math.max(0, nowMicros / 1_000_000),
+                        Formats.count(status.acknowledged()),
+                        Formats.count(status.received()),
+                        status.dropped() == 0 ? "" : ", " + Formats.count(status.dropped()) + " dropped",
+                        workload.faults().stream()
+                                .filter(fault -> fault.during().contains(nowMicros))
+                                .map(fault -> ", " + fault.action().key() + " " + fault.members())
+                                .collect(Collectors.joining()));
+    }
+
+    private void readBack() throws IOException, InterruptedException {
+        List<Integer> honest = workload.honestMembers();
+        var readers = new ArrayList<Workshop.Child>();
+        for (int member : honest) {
+            readers.add(startClients(
+                    "read-back-" + member,
+                    honest.size(),
+                    "read-back",
+                    "--members",
+                    "" + member,
+                    "--threads",
+                    threads(honest.size())));
+        }
+        // No limit here: a reader gives up by itself when its member stops making progress.
+        for (long done = 0; done < honest.size(); Thread.sleep(POLL_MILLIS)) {
+            done = readers.stream().filter(reader -> !reader.isAlive()).count();
+            progress.show("Reading back", done / (double) honest.size(), done + " of " + honest.size() + " members");
+            requireHealthyParts();
+        }
+    }
+
+    private static String threads(int processes) {
+        return Integer.toString(Math.clamp(Machine.cores() / processes, 1, 16));
+    }
+
+    /** @param peers how many such processes run at once; together they may take half of the machine's memory */
+    private Workshop.Child startClients(String name, int peers, String... arguments) throws IOException {
+        var options = new ArrayList<>(JAVA_OPTIONS);
+        long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
+        options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
+        String more = Objects.requireNonNullElse(System.getenv("TALLY_LOAD_JAVA_OPTS"), "");
+        Arrays.stream(more.split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
+        List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
+        started.add(workshop.start(name, options, jars, arguments));
+        return started.getLast();
+    }
+
+    private LoadStatus status() throws IOException {
+        LoadStatus total = LoadStatus.NONE;
+        for (int process = 0; process < plan.loadProcesses(); process++) {
+            total = total.plus(Json.readIfPresent(folder.loadStatusFile(process), LoadStatus.class)
+                    .orElse(LoadStatus.NONE));
+        }
+        return total;
+    }
+
+    private void await(String what, Condition condition) throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + STEP_PATIENCE.toNanos();
+        for (boolean done = false; !done; Thread.sleep(POLL_MILLIS)) {
+            done = condition.holds();
+            requireHealthyParts();
+            if (System.nanoTime() > deadline) {
+                throw new IOException("Gave up waiting for " + what + ". The logs in " + workshop.logs() + " may say why.");
+            }
+        }
+    }
+
+    private void requireHealthyParts() throws IOException {
+        for (Workshop.Child child : started) {
+            if (!child.isAlive() && child.tied().process().exitValue() != 0) {
+                throw child.failure();
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package org.tallystick.bench.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.bench.workload.WorkloadParser;
+import picocli.CommandLine.Option;
+
+/** The options that say what to run. */
+final class PlanOptions {
+    /** Files that a load process needs for other things than clients. */
+    private static final int SPARE_FILES = 500;
+    /** More acknowledgements and deliveries a second than this make one process's garbage collector the limit. */
+    private static final double EVENTS_PER_PROCESS_SECOND = 300_000;
+
+    @Option(names = "--scale", paramLabel = "X", description = "Multiplies every rate. Overrides the file's.")
+    private @Nullable Double scale;
+
+    @Option(names = "--client-scale", paramLabel = "X", description = "Multiplies the clients. Overrides the file's.")
+    private @Nullable Double clientScale;
+
+    @Option(names = "--target", paramLabel = "NAME", description = "tallystick (the default), kafka or kafka-fsync.")
+    private String target = "tallystick";
+
+    @Option(names = "--share-verification", description = "Clients in one process share checked certificates.")
+    private boolean shareVerification;
+
+    @Option(names = "--load-processes", paramLabel = "N", description = "By default, as many as files and rates need.")
+    private @Nullable Integer loadProcesses;
+
+    Plan plan(Path workloadFile, List<String> hosts) throws IOException {
+        if (!Files.isRegularFile(workloadFile)) {
+            throw new IllegalArgumentException(
+                    "There is no workload file " + workloadFile + ". Examples are in workloads/.");
+        }
+        String yaml = Files.readString(workloadFile);
+        Workload written = WorkloadParser.parse(yaml);
+        Workload workload = written.withScales(
+                positive("--scale", scale, written.scale()),
+                positive("--client-scale", clientScale, written.clientScale()));
+        int needed = processesFor(new Layout(workload), Targets.named(target));
+        return new Plan(
+                workloadFile.getFileName().toString().replaceFirst("\\.ya?ml$", ""),
+                yaml,
+                workload.scale(),
+                workload.clientScale(),
+                target,
+                shareVerification,
+                (int) positive("--load-processes", loadProcesses, needed),
+                hosts);
+    }
+
+    private static double positive(String option, @Nullable Number given, double otherwise) {
+        double value = given == null ? otherwise : given.doubleValue();
+        if (!(value > 0 && Double.isFinite(value))) {
+            throw new IllegalArgumentException(option + " must be above 0.");
+        }
+        return value;
+    }
+
+    private static int processesFor(Layout layout, Target target) {
+        long clients = (long) layout.publishers().size() + layout.subscribers().size();
+        long forFiles = Math.ceilDiv(clients * target.filesPerClient(), Math.max(100, Machine.openFileLimit() - SPARE_FILES));
+        double events = layout.streams().stream()
+                .mapToDouble(stream -> stream.peakRate() * (1 + stream.copies()))
+                .sum();
+        long forRate = Math.min((long) Math.ceil(events / EVENTS_PER_PROCESS_SECOND), Machine.cores() / 4);
+        return Math.clamp(Math.max(forFiles, forRate), 1, (int) clients);
+    }
+}

@@ -1,0 +1,24 @@
+package org.tallystick.bench.run;
+
+import org.tallystick.bench.broker.tallystick.TallystickTarget;
+import java.io.IOException;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.folder.RunFolder;
+
+/** The brokers that {@code --target} can name. */
+final class Targets {
+    private Targets() {}
+
+    static Target named(String name) {
+        return switch (name) {
+            case "tallystick" -> new TallystickTarget();
+            default ->
+                throw new IllegalArgumentException(
+                        "There is no target called '" + name + "'. Use tallystick, kafka or kafka-fsync.");
+        };
+    }
+
+    static Target of(RunFolder folder) throws IOException {
+        return named(folder.plan().target());
+    }
+}
