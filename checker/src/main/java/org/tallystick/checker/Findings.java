@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Collects violations and counts on the way to a {@link Verdict}. */
@@ -13,6 +14,8 @@ final class Findings {
 
     private final Map<Violation, Long> counts = new EnumMap<>(Violation.class);
     private final Map<Violation, List<String>> examples = new EnumMap<>(Violation.class);
+
+    private final Map<Integer, Long> countsByPartition = new TreeMap<>();
 
     long sent;
     long acknowledged;
@@ -28,7 +31,14 @@ final class Findings {
         keep(kind, () -> kind + " (" + kind.promise() + "): " + description.get());
     }
 
+    /** Takes in what was found in one partition. */
+    void add(int partition, Findings other) {
+        other.counts.values().forEach(count -> countsByPartition.merge(partition, count, Long::sum));
+        add(other);
+    }
+
     void add(Findings other) {
+        countsByPartition.putAll(other.countsByPartition);
         other.counts.forEach((kind, count) -> counts.merge(kind, count, Long::sum));
         other.examples.forEach((kind, texts) -> texts.forEach(text -> keep(kind, () -> text)));
         sent += other.sent;
@@ -45,6 +55,7 @@ final class Findings {
         var texts = examples.values().stream().flatMap(List::stream).toList();
         return new Verdict(
                 Collections.unmodifiableMap(counts),
+                Collections.unmodifiableMap(countsByPartition),
                 texts,
                 sent,
                 acknowledged,

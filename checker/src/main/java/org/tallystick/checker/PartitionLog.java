@@ -41,7 +41,7 @@ final class PartitionLog {
     final Publications publications;
 
     private final int partition;
-    private final Findings findings;
+    final Findings findings;
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Map<Integer, Reader> subscribers = new HashMap<>();
     private final Map<Integer, Reader> readBacks = new HashMap<>();

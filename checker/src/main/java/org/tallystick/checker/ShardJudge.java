@@ -22,12 +22,15 @@ final class ShardJudge {
     Findings judge(History history, int shard) throws IOException {
         history.replay(shard, new PublisherSide());
         history.replay(shard, new ReaderSide());
-        logs.values().forEach(log -> log.judge(rules, timeline));
+        logs.forEach((partition, log) -> {
+            log.judge(rules, timeline);
+            findings.add(partition, log.findings);
+        });
         return findings;
     }
 
     private PartitionLog log(int partition) {
-        return logs.computeIfAbsent(partition, key -> new PartitionLog(key, findings));
+        return logs.computeIfAbsent(partition, key -> new PartitionLog(key, new Findings()));
     }
 
     private final class PublisherSide implements Events {

@@ -15,6 +15,7 @@ import java.util.Map;
  */
 public record Verdict(
         Map<Violation, Long> violations,
+        Map<Integer, Long> violationsByPartition,
         List<String> examples,
         long sent,
         long acknowledged,

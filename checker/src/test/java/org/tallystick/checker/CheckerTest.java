@@ -74,7 +74,7 @@ class CheckerTest {
         IntStream.range(0, 7).forEach(member -> memberHolds(member, FIRST, OTHERS, SECOND));
         rules = Rules.forMembers(7);
 
-        assertThat(judge()).isEqualTo(new Verdict(Map.of(), List.of(), 3, 3, 1, 0, 5, 5, 21, 0));
+        assertThat(judge()).isEqualTo(new Verdict(Map.of(), Map.of(), List.of(), 3, 3, 1, 0, 5, 5, 21, 0));
     }
 
     @Test

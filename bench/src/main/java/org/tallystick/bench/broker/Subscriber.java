@@ -24,14 +24,14 @@ public interface Subscriber {
     /**
      * A message as the client library handed it over.
      *
-     * @param publisher the name of its publisher's identity, if the target knows it
+     * @param publisher the {@link Publisher#id} of its publisher, if the target knows it
      * @param sequence its number in that publisher and partition, or -1 if the target does not tell
      * @param chainHash the hash of the batch that holds it, if the target has such a thing
      */
     record Delivery(
             int partition,
             long offset,
-            @Nullable String publisher,
+            byte @Nullable [] publisher,
             long sequence,
             byte @Nullable [] key,
             byte[] value,

@@ -39,7 +39,7 @@ final class Publishing extends Driver.Task {
         this.plan = plan;
         this.schedule = schedule;
         this.publisher = publisher;
-        fingerprint = Reading.publisherFingerprint(plan.identity().name());
+        fingerprint = Reading.publisherFingerprint(publisher.id(), plan.index());
         timeoutMicros = Workload.micros(driver.workload.timeout());
         accepted = new int[plan.topic().partitions()];
         next = schedule.next();

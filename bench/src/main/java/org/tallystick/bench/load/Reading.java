@@ -1,5 +1,6 @@
 package org.tallystick.bench.load;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.tallystick.bench.broker.Subscriber;
@@ -31,18 +32,17 @@ final class Reading implements Subscriber.Listener {
         }
     }
 
-    static long publisherFingerprint(String name) {
-        return Fingerprint.of(name);
+    static long publisherFingerprint(byte @Nullable [] id, int index) { return id != null ? Fingerprint.of(id) : Integer.toUnsignedLong(index);
     }
 
     /** The message as the checker knows it. The stamp stands in only for what the library does not tell. */
     static Message recorded(Subscriber.Delivery delivery) {
         var payload = new Payload(delivery.key(), delivery.value());
         Payload.Stamp stamp = Objects.requireNonNullElse(payload.stamp(), Payload.Stamp.NONE);
-        String publisher = delivery.publisher();
+        
         return new Message(
                 delivery.partition(),
-                publisherFingerprint(publisher != null ? publisher : PublisherPlan.nameOf(stamp.publisher())),
+                publisherFingerprint(delivery.publisher(), stamp.publisher()),
                 delivery.sequence() >= 0 ? delivery.sequence() : Integer.toUnsignedLong(stamp.sequence()),
                 Observations.fingerprint(payload));
     }

@@ -1,5 +1,7 @@
 package org.tallystick.bench.machine;
 
+import java.util.Objects;
+import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,7 +27,13 @@ public final class Machine {
         return SYSTEM.getMaxFileDescriptorCount();
     }
 
-    /** The share of all processors that was in use since the last call. */
+    /** The words of an environment variable, or none if it is not set. */
+public static List<String> optionsFrom(String variable) {
+String words = Objects.requireNonNullElse(System.getenv(variable), "").strip();
+return words.isEmpty() ? List.of() : List.of(words.split("\\s+"));
+}
+
+/** The share of all processors that was in use since the last call. */
     public static double busyShare() {
         double load = SYSTEM.getCpuLoad();
         return load >= 0 ? load : 0;

@@ -28,7 +28,7 @@ public final class Judgement {
         // Only liars can break P6 by keeping a message waiting. Without them, a long wait is overload or a stall, which
         // the report shows as failed messages and infinite latency.
         Rules rules = Rules.forMembers(Workload.MEMBERS)
-                .withReadBackFrom(Set.copyOf(workload.honestMembers()))
+                .withReadBackFrom(Set.copyOf(folder.plan().readBackFrom()))
                 .withPatience(workload.hasLiars() ? duration(workload.timeout()) : FOR_EVER);
         Double retention = workload.retention();
         if (retention != null) {

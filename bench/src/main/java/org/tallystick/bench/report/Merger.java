@@ -176,7 +176,7 @@ public final class Merger {
                 layout.subscribers().size(),
                 plan.loadProcesses(),
                 plan.hosts(),
-                workload.honestMembers());
+                plan.readBackFrom());
     }
 
     private Report.Summary summary(

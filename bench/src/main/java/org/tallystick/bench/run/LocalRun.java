@@ -145,7 +145,7 @@ final class LocalRun {
     }
 
     private void readBack() throws IOException, InterruptedException {
-        List<Integer> honest = workload.honestMembers();
+        List<Integer> honest = plan.readBackFrom();
         var readers = new ArrayList<Workshop.Child>();
         for (int member : honest) {
             readers.add(startClients(
@@ -174,8 +174,7 @@ final class LocalRun {
         var options = new ArrayList<>(JAVA_OPTIONS);
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
-        String more = Objects.requireNonNullElse(System.getenv("TALLY_LOAD_JAVA_OPTS"), "");
-        Arrays.stream(more.split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
+        options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
         started.add(workshop.start(name, options, jars, arguments));
         return started.getLast();

@@ -141,7 +141,7 @@ abstract class Parts {
             @Mixin Threads threads)
             throws IOException, InterruptedException {
         RunFolder folder = dir.folder();
-        for (int member : members == null ? folder.plan().workload().honestMembers() : members) {
+        for (int member : members == null ? folder.plan().readBackFrom() : members) {
             if (!ReadBack.run(folder, Targets.of(folder), member, threads.count)) {
                 System.err.println("Member " + member + " did not serve the whole log. The checker will say what is missing.");
             }

@@ -54,8 +54,7 @@ final class PlanOptions {
                 workload.clientScale(),
                 target,
                 shareVerification,
-                (int) positive("--load-processes", loadProcesses, needed),
-                hosts);
+                (int) positive("--load-processes", loadProcesses, needed), hosts, Targets.named(target).membersToReadBack(workload));
     }
 
     private static double positive(String option, @Nullable Number given, double otherwise) {

@@ -1,5 +1,6 @@
 package org.tallystick.bench.run;
 
+import org.tallystick.bench.broker.kafka.KafkaTarget;
 import org.tallystick.bench.broker.tallystick.TallystickTarget;
 import java.io.IOException;
 import org.tallystick.bench.broker.Target;
@@ -12,7 +13,9 @@ final class Targets {
     static Target named(String name) {
         return switch (name) {
             case "tallystick" -> new TallystickTarget();
-            default ->
+            case "kafka" -> new KafkaTarget(false);
+case "kafka-fsync" -> new KafkaTarget(true);
+default ->
                 throw new IllegalArgumentException(
                         "There is no target called '" + name + "'. Use tallystick, kafka or kafka-fsync.");
         };

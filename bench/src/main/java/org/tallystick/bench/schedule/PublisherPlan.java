@@ -11,12 +11,10 @@ import org.tallystick.bench.broker.TopicSpec;
  */
 public record PublisherPlan(int index, StreamPlan stream, TopicSpec topic, int home, double share) {
     public Clients.Identity identity() {
-        return new Clients.Identity(nameOf(index), home);
+        return new Clients.Identity("publisher-" + index, home);
     }
 
-    public static String nameOf(int index) {
-        return "publisher-" + index;
-    }
+    
 
     public double peakRate() {
         return share * stream.peakRate();

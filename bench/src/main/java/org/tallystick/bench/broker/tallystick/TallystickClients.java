@@ -1,0 +1,106 @@
+package org.tallystick.bench.broker.tallystick;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.Publisher;
+import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.transport.config.ClientProfile;
+
+/** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
+final class TallystickClients implements Clients {
+    private static final int SHARED_SIGNATURES = 1 << 18;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ExchangeFolder exchange;
+    private final Options options;
+    private final ClientOptions clientOptions;
+    private final ClientRuntime runtime;
+    private final Partitions partitions;
+
+    TallystickClients(ExchangeFolder exchange, Options options) {
+        this.exchange = exchange;
+        this.options = options;
+        ClientOptions separate = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
+        clientOptions =
+                options.shareVerification() ? separate.withSignatures(new SignatureCache(SHARED_SIGNATURES)) : separate;
+        runtime = new ClientRuntime(options.threads());
+        partitions = new Partitions(options.topics());
+    }
+
+    private TallyClient connect(Identity identity, ClientOptions chosen) {
+        ClientProfile profile = exchange.issue(identity.home(), identity.name());
+        return runtime.connect(
+                new org.tallystick.client.engine.Identity(profile.roster(), profile.credential(), profile.keys()),
+                chosen);
+    }
+
+    @Override
+    public void createTopics() throws IOException, InterruptedException {
+        try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
+            List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
+                    .map(topic -> client.createTopic(topic.name(), topic.partitions()))
+                    .toList();
+            for (int i = 0; i < creations.size(); i++) {
+                TopicSpec wanted = options.topics().get(i);
+                Topic created = creations.get(i).get().topic();
+                if (created.firstPartition() != TallystickTarget.partitionId(wanted.firstPartition())) {
+                    throw new IOException("Topic " + wanted.name() + " was created out of turn, so the report could not "
+                            + "tell who leads its partitions. Run the workload on a fresh exchange.");
+                }
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("The topics could not be created: " + e.getCause(), e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic) {
+        TallyClient client = connect(identity, clientOptions);
+        var publisher = new TallystickPublisher(
+                client.newPublisher(PublisherOptions.DEFAULT.withBufferBytes(options.publisherBufferBytes())), topic);
+        return client.topic(topic.name()).thenApply(_ -> publisher);
+    }
+
+    @Override
+    public CompletableFuture<Subscriber> subscriber(Identity identity, int from, int to, Subscriber.Listener listener) {
+        var subscriber = new TallystickSubscriber(connect(identity, clientOptions), partitions, listener);
+        return subscriber.read(IntStream.range(from, to)).thenApply(_ -> subscriber);
+    }
+
+    @Override
+    public boolean readBack(int member, long[] ends, Subscriber.Listener listener) throws InterruptedException {
+        var reading = new ReadingToEnds(ends, listener);
+        var clients = new ArrayList<TallyClient>();
+        try {
+            for (int reader = 0; reader < options.threads(); reader++) {
+                int share = reader;
+                clients.add(connect(new Identity("read-back-" + reader, member), clientOptions.withOnlyMember(member)));
+                new TallystickSubscriber(clients.getLast(), partitions, reading)
+                        .read(IntStream.range(0, ends.length).filter(partition -> partition % options.threads() == share));
+            }
+            return reading.await();
+        } finally {
+            clients.forEach(TallyClient::close);
+        }
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+    }
+}

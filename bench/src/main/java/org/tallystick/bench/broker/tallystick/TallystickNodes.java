@@ -1,0 +1,139 @@
+package org.tallystick.bench.broker.tallystick;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.tallystick.adversary.ActiveFault;
+import org.tallystick.adversary.ExchangePlan;
+import org.tallystick.adversary.Fault;
+import org.tallystick.adversary.FaultyExchange;
+import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.workload.FaultSpec;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.consensus.Succession;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.StatusProbe;
+import org.tallystick.transport.config.ClientProfile;
+
+/** This machine's nodes. They are the shipped program, unless the workload has a fault that needs a way into it. */
+final class TallystickNodes implements Nodes {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MORE_ANSWERS_MILLIS = 200;
+
+    private final FaultyExchange exchange;
+    private final StatusProbe probe;
+    private final Map<Integer, NodeCounters> counters = new TreeMap<>();
+    private final Map<Integer, ActiveFault> faults = new ConcurrentHashMap<>();
+
+    TallystickNodes(ExchangeFolder folder, Workload workload, List<Integer> members, Path logs) throws IOException {
+        for (int member : members) {
+            Path kept = logs.resolve("member-" + member + ".log");
+            Files.writeString(kept, "");
+            Files.deleteIfExists(folder.logFile(member));
+            Files.createSymbolicLink(folder.logFile(member), kept);
+        }
+        exchange = FaultyExchange.launch(
+                ExchangePlan.of(folder.path(), Workload.MEMBERS)
+                        .withFaults(workload.faults().stream().map(TallystickNodes::kindOf).collect(Collectors.toSet()))
+                        .withRttMillis(workload.rttMs())
+                        .withJvmOptions(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS")),
+                members);
+        probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
+        for (int member : members) {
+            counters.put(member, new NodeCounters(() -> probe.ask(member, false, STATUS_TIMEOUT), () -> pid(member)));
+        }
+    }
+
+    private static Fault kindOf(FaultSpec fault) {
+        return Fault.named(fault.action().key());
+    }
+
+    @Override
+    public void awaitReady() {
+        exchange.awaitCurrent();
+    }
+
+    @Override
+    public void begin(FaultSpec fault) {
+        faults.put(fault.index(), exchange.begin(kindOf(fault), fault.members(), Math.round(fault.ms())));
+    }
+
+    @Override
+    public void end(FaultSpec fault) {
+        Objects.requireNonNull(faults.get(fault.index())).end();
+    }
+
+    @Override
+    public long fired(FaultSpec fault) {
+        return Objects.requireNonNull(faults.get(fault.index())).fired();
+    }
+
+    @Override
+    public OptionalLong pid(int member) {
+        return exchange.pid(member);
+    }
+
+    @Override
+    public Path dataFolder(int member) {
+        return exchange.dataFolder(member);
+    }
+
+    @Override
+    public Counters counters(int member) {
+        return Objects.requireNonNull(counters.get(member)).read();
+    }
+
+    /** Goes by the middle view among the nodes that answer promptly, as one may be behind and another ahead. */
+    @Override
+    public int[] leaders(List<TopicSpec> topics) throws InterruptedException {
+        BlockingQueue<NodeStatus> arriving = new LinkedBlockingQueue<>();
+        counters.keySet().forEach(member -> probe.ask(member, true, STATUS_TIMEOUT).thenAccept(arriving::add));
+        var answers = new ArrayList<NodeStatus>();
+        NodeStatus first = arriving.poll(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (first != null) {
+            answers.add(first);
+            Thread.sleep(MORE_ANSWERS_MILLIS);
+            arriving.drainTo(answers);
+        }
+        return IntStream.range(0, topics.stream().mapToInt(TopicSpec::partitions).sum())
+                .map(partition -> leader(TallystickTarget.partitionId(partition), answers))
+                .toArray();
+    }
+
+    private static int leader(int partitionId, List<NodeStatus> answers) {
+        List<Long> views = answers.stream()
+                .map(status -> status.views().get(partitionId))
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
+        return views.isEmpty() ? -1 : Succession.leader(partitionId, views.get(views.size() / 2), Workload.MEMBERS);
+    }
+
+    @Override
+    public Optional<String> unexpectedExit() {
+        return exchange.unexpectedExits().stream().findFirst();
+    }
+
+    @Override
+    public void close() {
+        probe.close();
+        exchange.close();
+    }
+}

@@ -1,0 +1,67 @@
+package org.tallystick.bench.broker.tallystick;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+
+/** An exchange of seven members with one node each. */
+public final class TallystickTarget implements Target {
+    /** On named hosts, member m listens on these ports plus m, so that members can share a host. */
+    private static final int FIRST_PEER_PORT = 17100;
+
+    private static final int FIRST_CLIENT_PORT = 17200;
+
+    @Override
+    public void prepare(Path folder, Workload workload, List<String> hosts) {
+        if (hosts.isEmpty()) {
+            Founding.onLoopback(folder, Workload.MEMBERS);
+            return;
+        }
+        Founding.found(
+                folder,
+                "tidewater",
+                Workload.ALL_MEMBERS.stream()
+                        .map(member -> new Founding.Site(
+                                Founding.usualName(member),
+                                new Address(hosts.get(member), FIRST_PEER_PORT + member),
+                                new Address(hosts.get(member), FIRST_CLIENT_PORT + member)))
+                        .toList());
+    }
+
+    /** The nodes keep their data where their configuration says, which is inside {@code folder}. */
+    @Override
+    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+            throws IOException {
+        return new TallystickNodes(ExchangeFolder.open(folder), workload, members, logs);
+    }
+
+    @Override
+    public Clients openClients(Path folder, Clients.Options options) {
+        return new TallystickClients(ExchangeFolder.open(folder), options);
+    }
+
+    /** A subscriber also watches f other members, and any client may be moving from one member to another. */
+    @Override
+    public int filesPerClient() {
+        return 3;
+    }
+
+    @Override
+    public Optional<Path> rosterFile(Path folder) {
+        return Optional.of(ExchangeFolder.open(folder).rosterFile());
+    }
+
+    /** The exchange's ID of one of the runner's partitions. It holds because topics are created in the runner's order. */
+    static int partitionId(int partition) {
+        return Catalog.GOVERNANCE_PARTITION + 1 + partition;
+    }
+}
