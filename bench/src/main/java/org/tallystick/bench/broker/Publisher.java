@@ -4,8 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One publisher of one topic. Called from one thread, which serves many others too and so must never be blocked. */
 public interface Publisher {
-/** The identity under which subscribers are shown its messages, if the target has such a thing. */
-default byte @Nullable [] id() { return null; }
+    /** The identity under which subscribers are shown its messages, if the target has such a thing. */
+    default byte @Nullable [] id() {
+        return null;
+    }
 
     /**
      * Hands a message to the client library, which then retries it until it is acknowledged.

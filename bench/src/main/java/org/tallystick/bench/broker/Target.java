@@ -39,9 +39,11 @@ public interface Target {
     }
 
     /** The members from each of which the whole log is read at the end. */
-default List<Integer> membersToReadBack(Workload workload) { return workload.honestMembers(); }
+    default List<Integer> membersToReadBack(Workload workload) {
+        return workload.honestMembers();
+    }
 
-/** The roster against which the checker verifies receipts, if the target gives any. */
+    /** The roster against which the checker verifies receipts, if the target gives any. */
     default Optional<Path> rosterFile(Path folder) {
         return Optional.empty();
     }

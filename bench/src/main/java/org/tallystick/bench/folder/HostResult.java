@@ -1,8 +1,8 @@
 package org.tallystick.bench.folder;
 
-import org.tallystick.bench.workload.FaultSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.workload.FaultSpec;
 
 /**
  * What was measured on one machine that runs nodes.
@@ -19,7 +19,10 @@ public record HostResult(
 
     /** What each machine that applied the fault says about it. */
     public static List<FaultRecord> recordsOf(FaultSpec fault, List<HostResult> hosts) {
-        return hosts.stream().flatMap(host -> host.faults().stream()).filter(record -> record.index() == fault.index()).toList();
+        return hosts.stream()
+                .flatMap(host -> host.faults().stream())
+                .filter(record -> record.index() == fault.index())
+                .toList();
     }
 
     public record MemberSeries(int member, double peakRssMb, List<Second> seconds) {}

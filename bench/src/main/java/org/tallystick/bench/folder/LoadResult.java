@@ -32,8 +32,16 @@ public record LoadResult(
             long errors,
             long resent,
             long resendsAcknowledged) {
- public Counts plus(Counts other) { return new Counts(dropped + other.dropped, droppedUnoffered + other.droppedUnoffered, heldForMemory + other.heldForMemory, errors + other.errors, resent + other.resent, resendsAcknowledged + other.resendsAcknowledged); }
-}
+        public Counts plus(Counts other) {
+            return new Counts(
+                    dropped + other.dropped,
+                    droppedUnoffered + other.droppedUnoffered,
+                    heldForMemory + other.heldForMemory,
+                    errors + other.errors,
+                    resent + other.resent,
+                    resendsAcknowledged + other.resendsAcknowledged);
+        }
+    }
 
     /** @param busiestThread the share of the second for which the busiest thread ran */
     public record Second(double cpuSeconds, double busiestThread, double rssMb) {}

@@ -18,7 +18,8 @@ public record Plan(
         String target,
         boolean shareVerification,
         int loadProcesses,
-        List<String> hosts, List<Integer> readBackFrom) {
+        List<String> hosts,
+        List<Integer> readBackFrom) {
 
     public Workload workload() {
         return WorkloadParser.parse(yaml).withScales(scale, clientScale);

@@ -2,7 +2,6 @@ package org.tallystick.bench.load;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.SubscriberGroup;

@@ -1,14 +1,13 @@
 package org.tallystick.bench.load;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.Payload;
-import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.checker.history.Fingerprint;
@@ -32,14 +31,15 @@ final class Reading implements Subscriber.Listener {
         }
     }
 
-    static long publisherFingerprint(byte @Nullable [] id, int index) { return id != null ? Fingerprint.of(id) : Integer.toUnsignedLong(index);
+    static long publisherFingerprint(byte @Nullable [] id, int index) {
+        return id != null ? Fingerprint.of(id) : Integer.toUnsignedLong(index);
     }
 
     /** The message as the checker knows it. The stamp stands in only for what the library does not tell. */
     static Message recorded(Subscriber.Delivery delivery) {
         var payload = new Payload(delivery.key(), delivery.value());
         Payload.Stamp stamp = Objects.requireNonNullElse(payload.stamp(), Payload.Stamp.NONE);
-        
+
         return new Message(
                 delivery.partition(),
                 publisherFingerprint(delivery.publisher(), stamp.publisher()),

@@ -1,12 +1,12 @@
 package org.tallystick.bench.machine;
 
-import java.util.Objects;
-import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 
 /** The size of this machine. */
 public final class Machine {
@@ -28,12 +28,12 @@ public final class Machine {
     }
 
     /** The words of an environment variable, or none if it is not set. */
-public static List<String> optionsFrom(String variable) {
-String words = Objects.requireNonNullElse(System.getenv(variable), "").strip();
-return words.isEmpty() ? List.of() : List.of(words.split("\\s+"));
-}
+    public static List<String> optionsFrom(String variable) {
+        String words = Objects.requireNonNullElse(System.getenv(variable), "").strip();
+        return words.isEmpty() ? List.of() : List.of(words.split("\\s+"));
+    }
 
-/** The share of all processors that was in use since the last call. */
+    /** The share of all processors that was in use since the last call. */
     public static double busyShare() {
         double load = SYSTEM.getCpuLoad();
         return load >= 0 ? load : 0;

@@ -1,11 +1,11 @@
 package org.tallystick.bench.report;
 
-import java.util.stream.DoubleStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** A chart of values by second, as SVG, with the warm-up and the faults marked. It needs no script. */
@@ -79,7 +79,8 @@ final class Chart {
 
     /** Sets the vertical range, and returns where its grid lines go. */
     private List<Double> chooseLevels() {
-        var range = values().filter(value -> Double.isFinite(value) && value > 0).summaryStatistics();
+        var range =
+                values().filter(value -> Double.isFinite(value) && value > 0).summaryStatistics();
         double largest = range.getCount() == 0 ? 1 : range.getMax();
         var levels = new ArrayList<Double>();
         if (isLatency) {

@@ -56,7 +56,8 @@ final class FaultFigures implements Traffic {
         fromMicros = during.fromMicros();
         toMicros = during.toMicros();
         double last = layout.workload().seconds();
-        var shown = new Interval(Math.max(0, during.from() - MARGIN_SECONDS), Math.min(last, during.to() + MARGIN_SECONDS));
+        var shown =
+                new Interval(Math.max(0, during.from() - MARGIN_SECONDS), Math.min(last, during.to() + MARGIN_SECONDS));
         ledByListed = new Series(shown, during);
         ledByOthers = new Series(shown, during);
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
@@ -173,7 +174,8 @@ final class FaultFigures implements Traffic {
 
     /** The worst p99 of any five seconds in a row that hold samples, or of all seconds if there are fewer. */
     private static double worstWindowP99Ms(Latencies[] seconds) {
-        List<Latencies> used = Arrays.stream(seconds).dropWhile(second -> second.count() == 0).toList();
+        List<Latencies> used =
+                Arrays.stream(seconds).dropWhile(second -> second.count() == 0).toList();
         while (!used.isEmpty() && used.getLast().count() == 0) {
             used = used.subList(0, used.size() - 1);
         }
@@ -201,7 +203,9 @@ final class FaultFigures implements Traffic {
                 worstWindowP99Ms(othersAfter),
                 affected.percentileMs(99),
                 Arrays.stream(othersDuring).mapToLong(Latencies::count).sum(),
-                (int) IntStream.range(0, leaders.length).filter(this::isLedByListed).count(),
+                (int) IntStream.range(0, leaders.length)
+                        .filter(this::isLedByListed)
+                        .count(),
                 (int) Arrays.stream(leaders).filter(leader -> leader < 0).count(),
                 split(ledByListed),
                 split(ledByOthers));

@@ -19,7 +19,10 @@ public final class Formats {
     static String number(double value) {
         return Math.abs(value) >= 100
                 ? count(Math.round(value))
-                : new BigDecimal(value).round(new MathContext(3)).stripTrailingZeros().toPlainString();
+                : new BigDecimal(value)
+                        .round(new MathContext(3))
+                        .stripTrailingZeros()
+                        .toPlainString();
     }
 
     static String millis(double millis) {

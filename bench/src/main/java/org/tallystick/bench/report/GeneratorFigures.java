@@ -26,7 +26,8 @@ final class GeneratorFigures {
         int firstSecond = (int) Math.ceil(workload.warmup());
         var lateness = new Latencies();
         var seconds = new ArrayList<Report.GeneratorSecond>();
-        int length = loads.stream().mapToInt(load -> load.seconds().size()).max().orElse(0);
+        int length =
+                loads.stream().mapToInt(load -> load.seconds().size()).max().orElse(0);
         int busySeconds = 0;
         for (int second = 0; second < length; second++) {
             var late = new Latencies();
@@ -38,7 +39,8 @@ final class GeneratorFigures {
                 }
                 if (second < load.seconds().size()) {
                     cpu += load.seconds().get(second).cpuSeconds();
-                    busiestThread = Math.max(busiestThread, load.seconds().get(second).busiestThread());
+                    busiestThread =
+                            Math.max(busiestThread, load.seconds().get(second).busiestThread());
                 }
             }
             seconds.add(new Report.GeneratorSecond(cpu, late.percentileMs(99)));
@@ -56,7 +58,10 @@ final class GeneratorFigures {
                         .orElse(0))
                 .max()
                 .orElse(0);
-        LoadResult.Counts counts = loads.stream().map(LoadResult::counts).reduce(LoadResult.Counts::plus).orElseThrow();
+        LoadResult.Counts counts = loads.stream()
+                .map(LoadResult::counts)
+                .reduce(LoadResult.Counts::plus)
+                .orElseThrow();
 
         var reasons = new ArrayList<String>();
         double lateP99Ms = lateness.percentileMs(99);

@@ -1,5 +1,9 @@
 package org.tallystick.bench.report;
 
+import static org.tallystick.bench.report.Formats.count;
+import static org.tallystick.bench.report.Formats.millis;
+import static org.tallystick.bench.report.Formats.number;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -11,9 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.folder.HostResult;
-import static org.tallystick.bench.report.Formats.count;
-import static org.tallystick.bench.report.Formats.millis;
-import static org.tallystick.bench.report.Formats.number;
 
 /** The report as one page that needs no other file and no network. */
 public final class HtmlReport {
@@ -48,7 +49,9 @@ public final class HtmlReport {
                 .append(escape("Checker: " + report.checker().summary()))
                 .append("</p>");
         TextSummary.warnings(report)
-                .forEach(warning -> page.append("<p class='note warning'>").append(escape(warning)).append("</p>"));
+                .forEach(warning -> page.append("<p class='note warning'>")
+                        .append(escape(warning))
+                        .append("</p>"));
         page.append("<div class='tiles'>");
         tile(millis(totals.deliveryP99Ms()), "delivery p99");
         tile(millis(totals.deliveryP50Ms()), "delivery p50");
@@ -122,15 +125,25 @@ public final class HtmlReport {
         List<Report.Period> seconds = stream.seconds();
         page.append(tag("h2", escape("Stream " + name)));
         page.append(Chart.latency(report, "Latency, by intended time")
-                .line("delivery p99", seconds.stream().mapToDouble(second -> second.delivery().p99Ms()))
-                .line("delivery max", seconds.stream().mapToDouble(second -> second.delivery().maxMs()))
-                .line("delivery p50", seconds.stream().mapToDouble(second -> second.delivery().p50Ms()))
-                .line("acknowledgement p99", seconds.stream().mapToDouble(second -> second.ack().p99Ms()))
+                .line(
+                        "delivery p99",
+                        seconds.stream().mapToDouble(second -> second.delivery().p99Ms()))
+                .line(
+                        "delivery max",
+                        seconds.stream().mapToDouble(second -> second.delivery().maxMs()))
+                .line(
+                        "delivery p50",
+                        seconds.stream().mapToDouble(second -> second.delivery().p50Ms()))
+                .line(
+                        "acknowledgement p99",
+                        seconds.stream().mapToDouble(second -> second.ack().p99Ms()))
                 .html());
         page.append(Chart.linear(report, "Messages a second")
                 .line("offered", seconds.stream().mapToDouble(Report.Period::offered))
                 .line("failed", seconds.stream().mapToDouble(Report.Period::failed))
-                .line("acknowledged", Arrays.stream(stream.acknowledgedByClock()).asDoubleStream())
+                .line(
+                        "acknowledged",
+                        Arrays.stream(stream.acknowledgedByClock()).asDoubleStream())
                 .line("delivered", Arrays.stream(stream.deliveredByClock()).asDoubleStream())
                 .html());
         if (!stream.returning().isEmpty()) {
@@ -171,7 +184,8 @@ public final class HtmlReport {
     private void memberChart(String title, ToDoubleFunction<HostResult.Second> value) {
         Chart chart = Chart.linear(report, title);
         report.members()
-                .forEach(member -> chart.line("member " + member.member(), member.seconds().stream().mapToDouble(value)));
+                .forEach(member -> chart.line(
+                        "member " + member.member(), member.seconds().stream().mapToDouble(value)));
         page.append(chart.html());
     }
 

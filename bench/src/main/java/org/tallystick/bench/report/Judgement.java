@@ -1,20 +1,20 @@
 package org.tallystick.bench.report;
 
-import org.tallystick.bench.workload.FaultSpec;
-import org.tallystick.bench.folder.HostResult;
-import org.tallystick.checker.history.Fault;
-import org.tallystick.checker.history.Recorder;
-import java.nio.file.Files;
-import java.util.List;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.checker.Checker;
 import org.tallystick.checker.Rules;
 import org.tallystick.checker.Verdict;
+import org.tallystick.checker.history.Fault;
+import org.tallystick.checker.history.Recorder;
 
 /** Hands a run's histories to the checker. */
 public final class Judgement {
@@ -47,8 +47,14 @@ public final class Judgement {
             for (FaultSpec fault : workload.faults()) {
                 List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
                 if (!records.isEmpty()) {
-                    long from = records.stream().mapToLong(HostResult.FaultRecord::fromEpochMs).max().orElseThrow();
-                    long to = records.stream().mapToLong(HostResult.FaultRecord::toEpochMs).min().orElseThrow();
+                    long from = records.stream()
+                            .mapToLong(HostResult.FaultRecord::fromEpochMs)
+                            .max()
+                            .orElseThrow();
+                    long to = records.stream()
+                            .mapToLong(HostResult.FaultRecord::toEpochMs)
+                            .min()
+                            .orElseThrow();
                     history.fault(new Fault(effectOf(fault), Set.copyOf(fault.members()), from, Math.max(from, to)));
                 }
             }

@@ -1,6 +1,5 @@
 package org.tallystick.bench.report;
 
-import java.util.function.ToDoubleFunction;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.broker.TopicSpec;
@@ -51,7 +51,8 @@ public final class Merger {
                 .toList();
         faults = layout.workload().faults().stream().map(this::figuresOf).toList();
         listeners = streams.stream()
-                .map(stream -> Stream.<Traffic>concat(Stream.of(stream), faults.stream()).toList())
+                .map(stream -> Stream.<Traffic>concat(Stream.of(stream), faults.stream())
+                        .toList())
                 .toList();
     }
 
@@ -187,7 +188,10 @@ public final class Merger {
                         .mapToDouble(member -> afterWarmup(member.seconds(), HostResult.Second::cpuSeconds))
                         .sum(),
                 afterWarmup(generator.seconds(), Report.GeneratorSecond::cpuSeconds),
-                members.stream().mapToDouble(HostResult.MemberSeries::peakRssMb).max().orElse(0),
+                members.stream()
+                        .mapToDouble(HostResult.MemberSeries::peakRssMb)
+                        .max()
+                        .orElse(0),
                 members.stream()
                         .flatMap(member -> member.seconds().stream())
                         .mapToDouble(HostResult.Second::diskMb)
@@ -205,7 +209,8 @@ public final class Merger {
     private <T> double afterWarmup(List<T> seconds, ToDoubleFunction<T> amount) {
         double warmup = layout.workload().warmup();
         return IntStream.range(0, seconds.size())
-                .mapToDouble(second -> amount.applyAsDouble(seconds.get(second)) * Math.clamp(second + 1 - warmup, 0, 1))
+                .mapToDouble(
+                        second -> amount.applyAsDouble(seconds.get(second)) * Math.clamp(second + 1 - warmup, 0, 1))
                 .sum();
     }
 
@@ -220,7 +225,8 @@ public final class Merger {
     }
 
     private Report.TopicReport topic(TopicSpec topic) {
-        StreamFigures stream = streams.get(layout.streamOf(topic.firstPartition()).index());
+        StreamFigures stream =
+                streams.get(layout.streamOf(topic.firstPartition()).index());
         return new Report.TopicReport(
                 topic.name(),
                 IntStream.range(0, topic.partitions())

@@ -1,6 +1,5 @@
 package org.tallystick.bench.report;
 
-import org.tallystick.checker.Verdict;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.Latencies;
 import org.tallystick.bench.folder.LoadResult;
+import org.tallystick.checker.Verdict;
 
 /**
  * The contents of {@code report.json}, which {@code docs/benchmarks.md} describes. A latency is infinite if too many
@@ -69,7 +69,8 @@ public record Report(
             long leaderChanges) {}
 
     /** @param histogram the finite samples in microseconds, in HdrHistogram's compressed form and Base64 */
-    public record Distribution(long samples, long infinite, double p50Ms, double p99Ms, double maxMs, String histogram) {
+    public record Distribution(
+            long samples, long infinite, double p50Ms, double p99Ms, double maxMs, String histogram) {
         static Distribution of(Latencies latencies) {
             return new Distribution(
                     latencies.count(),

@@ -1,11 +1,11 @@
 package org.tallystick.bench.report;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.tallystick.bench.broker.Clients;
 import static org.tallystick.bench.report.Formats.count;
 import static org.tallystick.bench.report.Formats.millis;
 import static org.tallystick.bench.report.Formats.number;
+
+import java.util.ArrayList;
+import java.util.List;
 
 /** The few lines that end a run in the terminal. */
 public final class TextSummary {
@@ -27,7 +27,10 @@ public final class TextSummary {
         if (report.streams().size() > 1) {
             report.streams()
                     .forEach((name, stream) -> lines.add("    %-9s %s; %s failed"
-                            .formatted(name, latencies(stream.totals()), count(stream.totals().failed()))));
+                            .formatted(
+                                    name,
+                                    latencies(stream.totals()),
+                                    count(stream.totals().failed()))));
         }
         lines.add("  brokers     %s CPU s; at worst %s MB memory and %s MB disk; %s leader changes"
                 .formatted(
@@ -36,9 +39,12 @@ public final class TextSummary {
                         number(summary.diskPeakMb()),
                         count(summary.leaderChanges())));
         lines.add("  clients     %s CPU s; generator late by %s at p99"
-                .formatted(number(summary.clientCpuSeconds()), millis(report.generator().lateP99Ms())));
+                .formatted(
+                        number(summary.clientCpuSeconds()),
+                        millis(report.generator().lateP99Ms())));
         report.faults().forEach(fault -> lines.add(fault(fault)));
-        if (report.streams().values().stream().anyMatch(stream -> !stream.returning().isEmpty())) {
+        if (report.streams().values().stream()
+                .anyMatch(stream -> !stream.returning().isEmpty())) {
             lines.add("  catch-up    " + millis(1000 * report.catchUpSeconds()));
         }
         lines.add("  checker     " + report.checker().summary().replace("\n", "\n  "));
@@ -60,15 +66,19 @@ public final class TextSummary {
     static List<String> warnings(Report report) {
         var warnings = new ArrayList<>(report.problems());
         if (report.generator().bottleneck()) {
-            warnings.add("The generator was a bottleneck: " + String.join("; ", report.generator().reasons()) + ".");
+            warnings.add("The generator was a bottleneck: "
+                    + String.join("; ", report.generator().reasons()) + ".");
         }
         if (!report.generator().errors().isEmpty()) {
             warnings.add("Clients reported %s errors, such as: %s"
-                    .formatted(count(report.generator().counts().errors()), report.generator().errors().getFirst()));
+                    .formatted(
+                            count(report.generator().counts().errors()),
+                            report.generator().errors().getFirst()));
         }
         report.faults().stream()
                 .filter(fault -> fault.fired() == 0)
-                .forEach(fault -> warnings.add("%s at %s s never took effect.".formatted(fault.action(), number(fault.at()))));
+                .forEach(fault ->
+                        warnings.add("%s at %s s never took effect.".formatted(fault.action(), number(fault.at()))));
         return warnings;
     }
 

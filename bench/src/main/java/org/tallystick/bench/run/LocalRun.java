@@ -5,16 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.LoadStatus;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
-import org.tallystick.bench.load.Reading;
 import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.report.Formats;
 import org.tallystick.bench.schedule.Layout;
@@ -59,7 +56,13 @@ final class LocalRun {
             warnIfDiskIsSmall();
             progress.show("Starting seven members");
             Parts.prepare(folder, plan);
-            started.add(workshop.start("nodes", JAVA_OPTIONS, List.of(), "nodes", "--logs", workshop.logs().toString()));
+            started.add(workshop.start(
+                    "nodes",
+                    JAVA_OPTIONS,
+                    List.of(),
+                    "nodes",
+                    "--logs",
+                    workshop.logs().toString()));
             await("the members to start", () -> Files.exists(folder.nodesReadyFile()));
 
             progress.show("Creating topics");
@@ -80,7 +83,8 @@ final class LocalRun {
         double needed = Workload.MEMBERS
                 * new Layout(workload)
                         .streams().stream()
-                                .mapToDouble(stream -> stream.expectedMessages() * stream.spec().meanSizeBytes())
+                                .mapToDouble(stream -> stream.expectedMessages()
+                                        * stream.spec().meanSizeBytes())
                                 .sum();
         long free = folder.root().toFile().getUsableSpace();
         if (needed > free) {
@@ -94,19 +98,25 @@ final class LocalRun {
         var loads = new ArrayList<Workshop.Child>();
         int processes = plan.loadProcesses();
         for (int i = 0; i < processes; i++) {
-            loads.add(startClients("load-" + i, processes, "load", "--process", "" + i, "--threads", threads(processes)));
+            loads.add(
+                    startClients("load-" + i, processes, "load", "--process", "" + i, "--threads", threads(processes)));
         }
         var layout = new Layout(workload);
         int clients = layout.publishers().size() + layout.subscribers().size();
         await("the clients to connect", () -> {
             int connected = status().connected();
-            progress.show("Connecting", connected / (double) clients, Formats.count(connected) + " of " + Formats.count(clients) + " clients");
+            progress.show(
+                    "Connecting",
+                    connected / (double) clients,
+                    Formats.count(connected) + " of " + Formats.count(clients) + " clients");
             return connected == clients;
         });
 
         Json.write(folder.startFile(), new RunFolder.Start(RunClock.epochMicrosNow() + START_DELAY_MICROS));
         follow(RunClock.await(folder, workload));
-        await("the results", () -> loads.stream().noneMatch(Workshop.Child::isAlive) && Files.exists(folder.hostResultFile(0)));
+        await(
+                "the results",
+                () -> loads.stream().noneMatch(Workshop.Child::isAlive) && Files.exists(folder.hostResultFile(0)));
     }
 
     /** Shows the run's progress, and ends it as soon as every fault is over and every message has arrived. */
@@ -195,7 +205,8 @@ final class LocalRun {
             done = condition.holds();
             requireHealthyParts();
             if (System.nanoTime() > deadline) {
-                throw new IOException("Gave up waiting for " + what + ". The logs in " + workshop.logs() + " may say why.");
+                throw new IOException(
+                        "Gave up waiting for " + what + ". The logs in " + workshop.logs() + " may say why.");
             }
         }
     }

@@ -24,7 +24,6 @@ import org.tallystick.bench.report.TextSummary;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.checker.Verdict;
-import org.tallystick.ledger.roster.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,16 +43,22 @@ abstract class Parts {
 
     /** The option of the parts that run clients. */
     static final class Threads {
-        @Option(names = "--threads", paramLabel = "N", description = "The clients' threads. Default: one for each core.")
+        @Option(
+                names = "--threads",
+                paramLabel = "N",
+                description = "The clients' threads. Default: one for each core.")
         private int count = Machine.cores();
     }
 
-    @Command(name = "prepare", description = "Writes a run's plan and keys into a folder, to be copied to each machine.")
+    @Command(
+            name = "prepare",
+            description = "Writes a run's plan and keys into a folder, to be copied to each machine.")
     void prepare(
             @Parameters(paramLabel = "WORKLOAD.yaml") Path workload,
             @Mixin Dir dir,
             @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Where members 0 to 6 will run.")
-                    @Nullable List<String> hosts,
+                    @Nullable
+                    List<String> hosts,
             @Mixin PlanOptions options)
             throws IOException {
         if (hosts != null && hosts.size() != Workload.MEMBERS) {
@@ -78,10 +83,14 @@ abstract class Parts {
     @Command(name = "nodes", description = "Runs members on this machine, with their faults, until it is stopped.")
     void nodes(
             @Mixin Dir dir,
-            @Option(names = "--members", split = ",", paramLabel = "M", description = "Default: all seven.")
-                    @Nullable List<Integer> given,
-            @Option(names = "--logs", paramLabel = "DIR", description = "For the nodes' logs. Default: in the run's folder.")
-                    @Nullable Path logs)
+            @Option(names = "--members", split = ",", paramLabel = "M", description = "Default: all seven.") @Nullable
+                    List<Integer> given,
+            @Option(
+                            names = "--logs",
+                            paramLabel = "DIR",
+                            description = "For the nodes' logs. Default: in the run's folder.")
+                    @Nullable
+                    Path logs)
             throws IOException, InterruptedException {
         List<Integer> members = given == null ? Workload.ALL_MEMBERS : given;
         if (!Workload.ALL_MEMBERS.containsAll(members)) {
@@ -137,13 +146,15 @@ abstract class Parts {
     void readBack(
             @Mixin Dir dir,
             @Option(names = "--members", split = ",", paramLabel = "M", description = "Default: all that never lie.")
-                    @Nullable List<Integer> members,
+                    @Nullable
+                    List<Integer> members,
             @Mixin Threads threads)
             throws IOException, InterruptedException {
         RunFolder folder = dir.folder();
         for (int member : members == null ? folder.plan().readBackFrom() : members) {
             if (!ReadBack.run(folder, Targets.of(folder), member, threads.count)) {
-                System.err.println("Member " + member + " did not serve the whole log. The checker will say what is missing.");
+                System.err.println(
+                        "Member " + member + " did not serve the whole log. The checker will say what is missing.");
             }
         }
     }
@@ -151,7 +162,8 @@ abstract class Parts {
     @Command(name = "report", description = "Checks the history and merges all results into the report.")
     int report(
             @Mixin Dir dir,
-            @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where the report goes.") Path out)
+            @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where the report goes.")
+                    Path out)
             throws IOException {
         return report(dir.folder(), out);
     }

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Target;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.machine.Machine;
@@ -54,7 +53,9 @@ final class PlanOptions {
                 workload.clientScale(),
                 target,
                 shareVerification,
-                (int) positive("--load-processes", loadProcesses, needed), hosts, Targets.named(target).membersToReadBack(workload));
+                (int) positive("--load-processes", loadProcesses, needed),
+                hosts,
+                Targets.named(target).membersToReadBack(workload));
     }
 
     private static double positive(String option, @Nullable Number given, double otherwise) {
@@ -67,7 +68,8 @@ final class PlanOptions {
 
     private static int processesFor(Layout layout, Target target) {
         long clients = (long) layout.publishers().size() + layout.subscribers().size();
-        long forFiles = Math.ceilDiv(clients * target.filesPerClient(), Math.max(100, Machine.openFileLimit() - SPARE_FILES));
+        long forFiles =
+                Math.ceilDiv(clients * target.filesPerClient(), Math.max(100, Machine.openFileLimit() - SPARE_FILES));
         double events = layout.streams().stream()
                 .mapToDouble(stream -> stream.peakRate() * (1 + stream.copies()))
                 .sum();

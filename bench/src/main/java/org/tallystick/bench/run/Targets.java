@@ -1,9 +1,9 @@
 package org.tallystick.bench.run;
 
-import org.tallystick.bench.broker.kafka.KafkaTarget;
-import org.tallystick.bench.broker.tallystick.TallystickTarget;
 import java.io.IOException;
 import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.kafka.KafkaTarget;
+import org.tallystick.bench.broker.tallystick.TallystickTarget;
 import org.tallystick.bench.folder.RunFolder;
 
 /** The brokers that {@code --target} can name. */
@@ -14,8 +14,8 @@ final class Targets {
         return switch (name) {
             case "tallystick" -> new TallystickTarget();
             case "kafka" -> new KafkaTarget(false);
-case "kafka-fsync" -> new KafkaTarget(true);
-default ->
+            case "kafka-fsync" -> new KafkaTarget(true);
+            default ->
                 throw new IllegalArgumentException(
                         "There is no target called '" + name + "'. Use tallystick, kafka or kafka-fsync.");
         };

@@ -1,6 +1,5 @@
 package org.tallystick.bench.run;
 
-import java.util.concurrent.locks.LockSupport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.Main;
 import org.tallystick.bench.folder.RunFolder;
@@ -34,7 +34,8 @@ final class Workshop implements AutoCloseable {
                             name,
                             tied.process().exitValue(),
                             log,
-                            String.join("\n  ", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()))));
+                            String.join(
+                                    "\n  ", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()))));
         }
     }
 
@@ -48,7 +49,8 @@ final class Workshop implements AutoCloseable {
     Workshop(Path out, boolean keep) throws IOException {
         folder = new RunFolder(out.resolve("work"));
         if (Files.exists(folder.root())) {
-            throw new IOException(folder.root() + " exists. If no run is using it, delete it; or choose another --out.");
+            throw new IOException(
+                    folder.root() + " exists. If no run is using it, delete it; or choose another --out.");
         }
         logs = Files.createDirectories(out.toAbsolutePath().resolve("logs"));
         // A report from an earlier run must not pass for this one's.
@@ -57,7 +59,12 @@ final class Workshop implements AutoCloseable {
         Files.createDirectory(folder.root());
         sweeper = keep
                 ? null
-                : new ProcessBuilder("/bin/sh", "-c", SWEEPER, "sweeper", folder.root().toString())
+                : new ProcessBuilder(
+                                "/bin/sh",
+                                "-c",
+                                SWEEPER,
+                                "sweeper",
+                                folder.root().toString())
                         .redirectErrorStream(true)
                         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                         .start();
@@ -103,7 +110,8 @@ final class Workshop implements AutoCloseable {
         descendants.forEach(ProcessHandle::destroyForcibly);
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
         // A dead process has no command. It may stay listed for long if nobody collects orphans on this machine.
-        while (descendants.stream().anyMatch(each -> each.info().command().isPresent()) && System.nanoTime() < deadline) {
+        while (descendants.stream().anyMatch(each -> each.info().command().isPresent())
+                && System.nanoTime() < deadline) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
     }

@@ -14,8 +14,6 @@ public record PublisherPlan(int index, StreamPlan stream, TopicSpec topic, int h
         return new Clients.Identity("publisher-" + index, home);
     }
 
-    
-
     public double peakRate() {
         return share * stream.peakRate();
     }

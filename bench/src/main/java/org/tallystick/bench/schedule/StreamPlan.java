@@ -1,6 +1,5 @@
 package org.tallystick.bench.schedule;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.bench.workload.StreamSpec;
@@ -13,7 +12,7 @@ public final class StreamPlan {
     private final StreamSpec spec;
     private final int firstPartition;
     private final int[] groupOfCopy;
-private final int liveCopies;
+    private final int liveCopies;
     final RateCurve rate;
     final Weights sizeRows;
 
@@ -22,8 +21,13 @@ private final int liveCopies;
         this.spec = workload.streams().get(index);
         this.firstPartition = firstPartition;
         List<SubscriberGroup> groups = spec.subscribers();
-        groupOfCopy = IntStream.range(0, groups.size()).flatMap(group -> IntStream.range(0, groups.get(group).copies()).map(_ -> group)).toArray();
-        liveCopies = groups.stream().filter(SubscriberGroup::isLive).mapToInt(SubscriberGroup::copies).sum();
+        groupOfCopy = IntStream.range(0, groups.size())
+                .flatMap(group -> IntStream.range(0, groups.get(group).copies()).map(_ -> group))
+                .toArray();
+        liveCopies = groups.stream()
+                .filter(SubscriberGroup::isLive)
+                .mapToInt(SubscriberGroup::copies)
+                .sum();
         rate = new RateCurve(spec.rate(), workload.scale(), workload.seconds());
         sizeRows = new Weights(
                 spec.size().stream().mapToDouble(StreamSpec.SizeRow::weight).toArray());
@@ -50,13 +54,18 @@ private final int liveCopies;
         return spec.subscribers().get(groupOfCopy[copy]);
     }
 
-    public int groupIndexOf(int copy) { return groupOfCopy[copy]; }
+    public int groupIndexOf(int copy) {
+        return groupOfCopy[copy];
+    }
 
     /** How many of the copies are read by subscribers that are never offline or stalled. */
-    public int liveCopies() { return liveCopies; }
+    public int liveCopies() {
+        return liveCopies;
+    }
 
-    public boolean holds(int partition) { return partition >= firstPartition && partition < firstPartition + spec.partitionCount(); }
-
+    public boolean holds(int partition) {
+        return partition >= firstPartition && partition < firstPartition + spec.partitionCount();
+    }
 
     public double expectedMessages() {
         return rate.total();

@@ -13,7 +13,9 @@ public record SubscriberPlan(int index, StreamPlan stream, int copy, int from, i
         return new Clients.Identity("subscriber-" + index, home);
     }
 
-    public boolean isLive() { return group().isLive(); }
+    public boolean isLive() {
+        return group().isLive();
+    }
 
     public SubscriberGroup group() {
         return stream.groupOf(copy);

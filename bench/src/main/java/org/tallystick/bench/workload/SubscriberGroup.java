@@ -11,10 +11,15 @@ public record SubscriberGroup(int copies, int split, List<Interval> offline, Lis
     }
 
     /** Its intervals of both kinds. */
-    public List<Interval> absences() { return Stream.concat(offline.stream(), stalled.stream()).toList(); }
+    public List<Interval> absences() {
+        return Stream.concat(offline.stream(), stalled.stream()).toList();
+    }
 
     /** When it starts to read again: the ends of those intervals that no other interval carries on from. */
     public List<Long> returnsMicros() {
-        return absences().stream().map(Interval::toMicros).filter(end -> absences().stream().noneMatch(other -> other.contains(end))).toList();
+        return absences().stream()
+                .map(Interval::toMicros)
+                .filter(end -> absences().stream().noneMatch(other -> other.contains(end)))
+                .toList();
     }
 }

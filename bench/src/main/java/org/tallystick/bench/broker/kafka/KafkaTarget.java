@@ -51,16 +51,22 @@ public final class KafkaTarget implements Target {
     }
 
     @Override
-public boolean canResend() { return false; }
+    public boolean canResend() {
+        return false;
+    }
 
-@Override
-public int filesPerClient() { return 16; }
+    @Override
+    public int filesPerClient() {
+        return 16;
+    }
 
-/** Consumers read from leaders, whichever broker they ask first, so one reading is all there is. */
-@Override
-public List<Integer> membersToReadBack(Workload workload) { return List.of(0); }
+    /** Consumers read from leaders, whichever broker they ask first, so one reading is all there is. */
+    @Override
+    public List<Integer> membersToReadBack(Workload workload) {
+        return List.of(0);
+    }
 
-private static String addressOf(int member, List<String> hosts, int firstPort) {
+    private static String addressOf(int member, List<String> hosts, int firstPort) {
         return hosts.isEmpty() ? FreePorts.next().toString() : hosts.get(member) + ":" + (firstPort + member);
     }
 }

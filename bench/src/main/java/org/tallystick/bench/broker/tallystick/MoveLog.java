@@ -1,7 +1,6 @@
 package org.tallystick.bench.broker.tallystick;
 
 import java.time.Instant;
-import java.time.LocalTime;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -20,7 +20,8 @@ final class ReadingToEnds implements Subscriber.Listener {
     ReadingToEnds(long[] ends, Subscriber.Listener next) {
         this.ends = ends;
         this.next = next;
-        unfinished = new CountDownLatch((int) Arrays.stream(ends).filter(end -> end > 0).count());
+        unfinished = new CountDownLatch(
+                (int) Arrays.stream(ends).filter(end -> end > 0).count());
     }
 
     @Override

@@ -35,7 +35,8 @@ final class TallystickClients implements Clients {
     TallystickClients(ExchangeFolder exchange, Options options) {
         this.exchange = exchange;
         this.options = options;
-        ClientOptions separate = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
+        ClientOptions separate =
+                ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
         clientOptions =
                 options.shareVerification() ? separate.withSignatures(new SignatureCache(SHARED_SIGNATURES)) : separate;
         runtime = new ClientRuntime(options.threads());
@@ -59,8 +60,9 @@ final class TallystickClients implements Clients {
                 TopicSpec wanted = options.topics().get(i);
                 Topic created = creations.get(i).get().topic();
                 if (created.firstPartition() != TallystickTarget.partitionId(wanted.firstPartition())) {
-                    throw new IOException("Topic " + wanted.name() + " was created out of turn, so the report could not "
-                            + "tell who leads its partitions. Run the workload on a fresh exchange.");
+                    throw new IOException(
+                            "Topic " + wanted.name() + " was created out of turn, so the report could not "
+                                    + "tell who leads its partitions. Run the workload on a fresh exchange.");
                 }
             }
         } catch (ExecutionException e) {
@@ -91,7 +93,8 @@ final class TallystickClients implements Clients {
                 int share = reader;
                 clients.add(connect(new Identity("read-back-" + reader, member), clientOptions.withOnlyMember(member)));
                 new TallystickSubscriber(clients.getLast(), partitions, reading)
-                        .read(IntStream.range(0, ends.length).filter(partition -> partition % options.threads() == share));
+                        .read(IntStream.range(0, ends.length)
+                                .filter(partition -> partition % options.threads() == share));
             }
             return reading.await();
         } finally {

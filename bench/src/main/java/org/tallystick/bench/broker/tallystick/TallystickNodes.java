@@ -51,7 +51,9 @@ final class TallystickNodes implements Nodes {
         }
         exchange = FaultyExchange.launch(
                 ExchangePlan.of(folder.path(), Workload.MEMBERS)
-                        .withFaults(workload.faults().stream().map(TallystickNodes::kindOf).collect(Collectors.toSet()))
+                        .withFaults(workload.faults().stream()
+                                .map(TallystickNodes::kindOf)
+                                .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
                         .withJvmOptions(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS")),
                 members);
@@ -104,7 +106,8 @@ final class TallystickNodes implements Nodes {
     @Override
     public int[] leaders(List<TopicSpec> topics) throws InterruptedException {
         BlockingQueue<NodeStatus> arriving = new LinkedBlockingQueue<>();
-        counters.keySet().forEach(member -> probe.ask(member, true, STATUS_TIMEOUT).thenAccept(arriving::add));
+        counters.keySet()
+                .forEach(member -> probe.ask(member, true, STATUS_TIMEOUT).thenAccept(arriving::add));
         var answers = new ArrayList<NodeStatus>();
         NodeStatus first = arriving.poll(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (first != null) {
@@ -112,7 +115,8 @@ final class TallystickNodes implements Nodes {
             Thread.sleep(MORE_ANSWERS_MILLIS);
             arriving.drainTo(answers);
         }
-        return IntStream.range(0, topics.stream().mapToInt(TopicSpec::partitions).sum())
+        return IntStream.range(
+                        0, topics.stream().mapToInt(TopicSpec::partitions).sum())
                 .map(partition -> leader(TallystickTarget.partitionId(partition), answers))
                 .toArray();
     }
