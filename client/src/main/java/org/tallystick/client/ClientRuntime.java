@@ -1,17 +1,79 @@
 package org.tallystick.client;
 
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.config.ClientProfile;
 
-/** The threads that any number of clients share. Each client stays on one of them. */
+/** The threads that any number of clients share. Each client stays on one of them. Thread-safe. */
 public final class ClientRuntime implements AutoCloseable {
-    public ClientRuntime(int threads) {}
+    private final Transport transport;
+    private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
-    /** Returns at once. Connections are made when there is work. */
-    public TallyClient connect(Identity identity, ClientOptions options) {
-        throw new UnsupportedOperationException();
+    public ClientRuntime(int threads) {
+        transport = new Transport("tallystick-client", threads);
     }
 
+    /** Returns at once. Connections are made when there is work. To override addresses, change the profile's roster. */
+    public TallyClient connect(ClientProfile profile, ClientOptions options) {
+        return connect(identityOf(profile), homedBy(profile, options));
+    }
+
+    /** @throws ClientException if the credential is not valid under the roster, or is not for these keys */
+    public TallyClient connect(Identity identity, ClientOptions options) {
+        return connect(identity, options, false);
+    }
+
+    TallyClient connect(Identity identity, ClientOptions options, boolean ownsRuntime) {
+        if (!identity.credential().app().keys().equals(identity.keys().publicKeys())
+                || !identity.credential().isValidIn(identity.roster())) {
+            throw new ClientException(
+                    Failure.NOT_AUTHENTIC,
+                    "The credential of app '" + identity.credential().app().name() + "' is not valid in exchange '"
+                            + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
+        }
+        var client = new TallyClient(this, ownsRuntime, identity, new Driver(transport, identity, options));
+        clients.add(client);
+        return client;
+    }
+
+    static Identity identityOf(ClientProfile profile) {
+        return new Identity(profile.roster(), profile.credential(), profile.keys());
+    }
+
+    static ClientOptions homedBy(ClientProfile profile, ClientOptions options) {
+        return options.home() == null ? options.withHome(profile.home()) : options;
+    }
+
+    boolean isOwnThread() {
+        for (Loop loop : transport.loops()) {
+            if (loop.isCurrentThread()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void forget(TallyClient client) {
+        clients.remove(client);
+    }
+
+    /** Closes the clients that are still open, and ends the threads. */
     @Override
-    public void close() {}
+    public void close() {
+        var closed = CompletableFuture.allOf(
+                clients.stream().map(TallyClient::shutDown).toArray(CompletableFuture<?>[]::new));
+        if (isOwnThread()) {
+            closed.thenRun(transport::close);
+        } else {
+            Waiting.atMost(closed, Waiting.CLOSE_WAIT);
+            transport.close();
+        }
+    }
 }

@@ -1,47 +1,124 @@
 package org.tallystick.client;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.Pending;
+import org.tallystick.client.engine.PublisherEngine;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.PublisherId;
 
 /** Publishes exactly once and in order within each partition. Thread-safe. */
 public final class Publisher implements AutoCloseable {
-    public PublisherId id() {
-        throw new UnsupportedOperationException();
+    private static final Duration DEFAULT_CLOSE_WAIT = Duration.ofSeconds(30);
+
+    private final TallyClient client;
+    private final Driver driver;
+    private final PublisherId id;
+    private final PublisherOptions options;
+    private final SendBuffer buffer;
+
+    /** Made on the client's thread, and used only there. */
+    private @Nullable PublisherEngine engine;
+
+    private volatile boolean isClosed;
+
+    Publisher(TallyClient client, Driver driver, PublisherId id, PublisherOptions options) {
+        this.client = client;
+        this.driver = driver;
+        this.id = id;
+        this.options = options;
+        this.buffer = new SendBuffer(options.bufferBytes());
+        driver.submit(() -> engine = driver.engine.newPublisher(options, buffer::release));
     }
 
-    /** Waits only if the buffer is full. The future gives a verified receipt, or fails with a {@link ClientException}. */
+    private PublisherEngine engine() {
+        return Objects.requireNonNull(engine);
+    }
+
+    public PublisherId id() {
+        return id;
+    }
+
+    /**
+     * Waits only if the buffer is full, and never on a client's thread. The future gives a verified receipt, or fails with
+     * a {@link ClientException}. The message's arrays may be reused as soon as this returns.
+     */
     public CompletableFuture<Receipt> send(OutgoingMessage message) {
-        throw new UnsupportedOperationException();
+        return offer(message, client.mayBlock() ? options.maxBlock() : Duration.ZERO)
+                .orElseGet(() -> CompletableFuture.failedFuture(new ClientException(
+                        Failure.BUFFER_FULL,
+                        "The publisher's buffer stayed full, so the message was not published. The exchange is slower"
+                                + " than this publisher, or has no quorum. It is safe to send it again.")));
     }
 
     /** Never waits. Empty if the buffer is full: the message then takes no sequence number. See {@link #whenRoom}. */
     public Optional<CompletableFuture<Receipt>> trySend(OutgoingMessage message) {
-        throw new UnsupportedOperationException();
+        return buffer.isFull() ? Optional.empty() : offer(message, Duration.ZERO);
+    }
+
+    private Optional<CompletableFuture<Receipt>> offer(OutgoingMessage message, Duration wait) {
+        Pending pending;
+        try {
+            pending = Pending.of(message, options.compression());
+        } catch (ClientException tooLarge) {
+            return Optional.of(CompletableFuture.failedFuture(tooLarge));
+        }
+        if (!buffer.take(pending.costBytes(), wait)) {
+            return Optional.empty();
+        }
+        if (isClosed || client.isClosing()) {
+            buffer.release(pending.costBytes());
+            return Optional.of(CompletableFuture.failedFuture(TallyClient.closedError()));
+        }
+        driver.submit(() -> engine().send(pending));
+        if (client.isClosing()) {
+            // The client's thread may have ended before it saw the message.
+            client.whenClosed(() -> pending.receipt().completeExceptionally(TallyClient.closedError()));
+        }
+        return Optional.of(pending.receipt());
     }
 
     /** Completes when {@link #trySend} would accept a message. */
     public CompletableFuture<Void> whenRoom() {
-        throw new UnsupportedOperationException();
+        return buffer.whenRoom();
     }
 
-    /** The sequence number that the log expects next from this publisher ID. */
+    /** The sequence number that the log expects next from this publisher ID. It asks a quorum of members. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
-        throw new UnsupportedOperationException();
+        return client.call(() -> engine().nextSequence(partition));
     }
 
-    /** Completes when the future of every message sent so far has. */
+    /** Completes when the future of every message sent so far has, whatever the outcomes. */
     public CompletableFuture<Void> flush() {
-        throw new UnsupportedOperationException();
+        return client.call(() -> engine().flush());
     }
 
-    /** Waits this long for acknowledgements, then fails the messages that are left. */
-    public void close(Duration wait) {}
+    /** Waits this long for acknowledgements, then fails the messages that are left. A client's thread does not wait. */
+    public void close(Duration wait) {
+        isClosed = true;
+        if (client.mayBlock()) {
+            Waiting.atMost(flush(), wait);
+        }
+        CompletableFuture<Void> closed = client.call(() -> {
+            engine().close();
+            return engine().flush();
+        });
+        if (client.mayBlock()) {
+            Waiting.atMost(closed, Waiting.CLOSE_WAIT);
+        }
+    }
 
+    /** Waits up to 30 seconds. */
     @Override
-    public void close() {}
+    public void close() {
+        close(DEFAULT_CLOSE_WAIT);
+    }
 }

@@ -2,46 +2,191 @@ package org.tallystick.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.SubscriberEngine;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 
-/** Reads verified messages from any number of partitions. Thread-safe. */
+/** Reads verified messages from any number of partitions. Thread-safe, but poll from one thread to keep the order. */
 public final class Subscriber implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Subscriber.class.getName());
+
+    private final TallyClient client;
+    private final Driver driver;
+    private final @Nullable MessageHandler handler;
+    private final Inbox inbox = new Inbox(this::updateFlow);
+    private final Runnable closer = inbox::close;
+    private final Map<TopicPartition, Position> positions = new ConcurrentHashMap<>();
+
+    /** Seeks that the engine has not seen yet. What it hands over meanwhile is from the old place. */
+    private final List<Predicate<TopicPartition>> seeking = new CopyOnWriteArrayList<>();
+
+    /** Made on the client's thread, and used only there. */
+    private @Nullable SubscriberEngine engine;
+
+    private volatile boolean isPaused;
+
+    Subscriber(TallyClient client, Driver driver, @Nullable MessageHandler handler) {
+        this.client = client;
+        this.driver = driver;
+        this.handler = handler;
+        client.whenClosed(closer);
+        driver.submit(() -> engine = driver.engine.newSubscriber(new Receiver()));
+    }
+
+    private SubscriberEngine engine() {
+        return Objects.requireNonNull(engine);
+    }
+
     /** Reads every partition of a topic. The future completes once the start is fixed. */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
-        throw new UnsupportedOperationException();
+        if (start instanceof Position) {
+            throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
+        }
+        return move(partition -> partition.topic().equals(topic), () -> engine().subscribe(topic, start));
     }
 
     /** Reads one partition from here, whether or not it was being read. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
-        throw new UnsupportedOperationException();
+        if (start instanceof Position position && !position.topicPartition().equals(partition)) {
+            throw new IllegalArgumentException("The position is in " + position.topicPartition() + ", not " + partition);
+        }
+        return move(partition::equals, () -> engine().seek(partition, start));
     }
 
-    public void unsubscribe(TopicPartition partition) {}
+    /** Goes on from a saved position. */
+    public CompletableFuture<Void> seek(Position position) {
+        return seek(position.topicPartition(), position);
+    }
+
+    public void unsubscribe(TopicPartition partition) {
+        move(partition::equals, () -> {
+            engine().unsubscribe(partition);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Void> move(Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
+        synchronized (seeking) {
+            seeking.add(partitions);
+            inbox.discard(partitions);
+            positions.keySet().removeIf(partitions);
+        }
+        return client.call(() -> {
+            seeking.remove(partitions);
+            return input.get().thenRun(() -> noteStarts(partitions));
+        });
+    }
+
+    /** Where the engine has fixed a start, the application has a position before its first message. */
+    private void noteStarts(Predicate<TopicPartition> partitions) {
+        for (Position start : engine().starts()) {
+            if (partitions.test(start.topicPartition()) && !isSeeking(start.topicPartition())) {
+                positions.putIfAbsent(start.topicPartition(), start);
+            }
+        }
+    }
+
+    private boolean isSeeking(TopicPartition partition) {
+        return !seeking.isEmpty() && seeking.stream().anyMatch(partitions -> partitions.test(partition));
+    }
 
     /** Waits for messages. Throws the {@link ClientException} that stopped a partition, after the messages before it. */
     public List<Message> poll(Duration wait) {
-        throw new UnsupportedOperationException();
+        if (handler != null) {
+            throw new IllegalStateException("This subscriber's messages go to its handler");
+        }
+        List<Message> messages = inbox.poll(client.mayBlock() ? wait : Duration.ZERO);
+        messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter()));
+        return messages;
     }
 
-    /** After the last message handed to the application. Empty if there was none and no position was sought. */
+    /** After the last message handed to the application. Empty if there was none, and the start was an offset. */
     public Optional<Position> position(TopicPartition partition) {
-        throw new UnsupportedOperationException();
+        return Optional.ofNullable(positions.get(partition));
     }
 
-    public void pause(TopicPartition partition) {}
+    public void pause(TopicPartition partition) {
+        inbox.pause(partition);
+        driver.submit(() -> engine().pause(partition));
+    }
 
-    public void resume(TopicPartition partition) {}
+    public void resume(TopicPartition partition) {
+        inbox.resume(partition);
+        driver.submit(() -> engine().resume(partition));
+    }
 
     /** Stays connected, and takes nothing. */
-    public void pauseAll() {}
+    public void pauseAll() {
+        setPaused(true);
+    }
 
-    public void resumeAll() {}
+    public void resumeAll() {
+        setPaused(false);
+    }
+
+    private void setPaused(boolean paused) {
+        isPaused = paused;
+        inbox.setPaused(paused);
+        updateFlow();
+    }
+
+    private void updateFlow() {
+        driver.submit(() -> {
+            if (isPaused || inbox.isFull()) {
+                engine().pauseAll();
+            } else {
+                engine().resumeAll();
+            }
+        });
+    }
 
     @Override
-    public void close() {}
+    public void close() {
+        inbox.close();
+        client.forget(closer);
+        driver.submit(() -> engine().close());
+    }
+
+    private final class Receiver implements MessageHandler {
+        @Override
+        public void onMessage(Message message) {
+            synchronized (seeking) {
+                if (isSeeking(message.topicPartition())) {
+                    return;
+                }
+                if (handler == null) {
+                    inbox.add(message);
+                    return;
+                }
+                positions.put(message.topicPartition(), message.positionAfter());
+            }
+            try {
+                handler.onMessage(message);
+            } catch (RuntimeException e) {
+                LOG.log(System.Logger.Level.ERROR, "The handler failed on " + message + ". Reading goes on.", e);
+            }
+        }
+
+        @Override
+        public void onError(ClientException error) {
+            if (handler == null) {
+                inbox.add(error);
+            } else {
+                handler.onError(error);
+            }
+        }
+    }
 }

@@ -1,72 +1,187 @@
 package org.tallystick.client;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.ClientProfile;
 
 /** One app's access to an exchange. Thread-safe. Futures complete on the client's thread, so do not block in them. */
 public final class TallyClient implements AutoCloseable {
-    /** A client with a thread of its own. To run many, share a {@link ClientRuntime}. */
-    public static TallyClient connect(Identity identity, ClientOptions options) {
-        throw new UnsupportedOperationException();
+    private final ClientRuntime runtime;
+    private final boolean ownsRuntime;
+    private final Identity identity;
+    private final Driver driver;
+
+    /** Its publishers and subscribers, to be told when it closes. */
+    private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
+
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private volatile boolean isClosing;
+
+    TallyClient(ClientRuntime runtime, boolean ownsRuntime, Identity identity, Driver driver) {
+        this.runtime = runtime;
+        this.ownsRuntime = ownsRuntime;
+        this.identity = identity;
+        this.driver = driver;
     }
 
-    public static TallyClient connect(Path profile, ClientOptions options) throws IOException {
-        throw new UnsupportedOperationException();
+    /** A client with a thread of its own. To run many, share a {@link ClientRuntime}. */
+    public static TallyClient connect(Identity identity, ClientOptions options) {
+        var runtime = new ClientRuntime(1);
+        try {
+            return runtime.connect(identity, options, true);
+        } catch (RuntimeException e) {
+            runtime.close();
+            throw e;
+        }
+    }
+
+    public static TallyClient connect(ClientProfile profile, ClientOptions options) {
+        return connect(ClientRuntime.identityOf(profile), ClientRuntime.homedBy(profile, options));
+    }
+
+    /** @throws ConfigException if the profile or its roster is missing or wrong */
+    public static TallyClient connect(Path profile, ClientOptions options) {
+        return connect(ClientProfile.read(profile), options);
     }
 
     public Roster roster() {
-        throw new UnsupportedOperationException();
+        return identity.roster();
     }
 
     public Publisher newPublisher(PublisherOptions options) {
-        throw new UnsupportedOperationException();
+        requireOpen();
+        return new Publisher(this, driver, new PublisherId(identity.credential().app(), options.instance()), options);
     }
 
     /** A subscriber to {@link Subscriber#poll}. */
     public Subscriber newSubscriber() {
-        throw new UnsupportedOperationException();
+        requireOpen();
+        return new Subscriber(this, driver, null);
     }
 
     /** A subscriber that needs no thread. */
     public Subscriber newSubscriber(MessageHandler handler) {
-        throw new UnsupportedOperationException();
+        requireOpen();
+        return new Subscriber(this, driver, handler);
     }
 
+    /** @throws IllegalArgumentException if the name or the count is not allowed */
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
-        throw new UnsupportedOperationException();
+        CreateTopic command;
+        try {
+            command = new CreateTopic(name, partitionCount);
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
+        }
+        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount()));
     }
 
-    /** Finds a topic, and connects to its group so that the first message need not wait. */
+    /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
     public CompletableFuture<Topic> topic(String name) {
-        throw new UnsupportedOperationException();
+        return call(() -> driver.engine.topic(name));
     }
 
     public CompletableFuture<TopicList> listTopics() {
-        throw new UnsupportedOperationException();
+        return call(driver.engine::listTopics);
     }
 
     /** Asks every node about itself. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
-        throw new UnsupportedOperationException();
+        return call(() -> driver.engine.status(withViews));
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages until {@link #reconnect}. */
-    public void disconnect() {}
+    public void disconnect() {
+        driver.submit(driver.engine::disconnect);
+    }
 
-    public void reconnect() {}
+    public void reconnect() {
+        driver.submit(driver.engine::reconnect);
+    }
+
+    /** A call that is still unanswered when the client closes fails, even if its thread has ended by then. */
+    <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
+        if (isClosing) {
+            return CompletableFuture.failedFuture(closedError());
+        }
+        CompletableFuture<T> result = driver.call(input);
+        Runnable closer = () -> result.completeExceptionally(closedError());
+        whenClosed(closer);
+        result.whenComplete((value, error) -> forget(closer));
+        return result;
+    }
+
+    void whenClosed(Runnable closer) {
+        closers.add(closer);
+        if (closed.isDone()) {
+            closer.run();
+        }
+    }
+
+    void forget(Runnable closer) {
+        closers.remove(closer);
+    }
+
+    boolean isClosing() {
+        return isClosing;
+    }
+
+    /** Whether the calling thread may wait. A client's thread may not, as it does the work that would be waited for. */
+    boolean mayBlock() {
+        return !runtime.isOwnThread();
+    }
+
+    private void requireOpen() {
+        if (isClosing) {
+            throw closedError();
+        }
+    }
+
+    static ClientException closedError() {
+        return new ClientException(Failure.CLOSED, "The client, publisher or subscriber has been closed.");
+    }
+
+    CompletableFuture<Void> shutDown() {
+        if (!isClosing) {
+            isClosing = true;
+            driver.submit(() -> {
+                driver.engine.close();
+                driver.afterTurn(() -> {
+                    runtime.forget(this);
+                    closed.complete(null);
+                    closers.forEach(Runnable::run);
+                });
+            });
+        }
+        return closed;
+    }
 
     /** Does not wait for acknowledgements: close the publishers first. */
     @Override
-    public void close() {}
+    public void close() {
+        CompletableFuture<Void> done = shutDown();
+        if (ownsRuntime) {
+            runtime.close();
+        } else if (mayBlock()) {
+            Waiting.atMost(done, Waiting.CLOSE_WAIT);
+        }
+    }
 }

@@ -1,56 +1,132 @@
 package org.tallystick.client.engine;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * One client. One thread drives it: {@link #setTime}, any number of inputs, {@link #finishTurn}, and again. An input is a
  * call to this class, to a publisher or subscriber that it made, or to a {@link Network.Receiver}. Futures complete and
- * listeners are called on that thread.
+ * listeners are called within {@link #finishTurn}, and may give further inputs.
  */
 public final class ClientEngine {
     /** What {@link #finishTurn} returns when only an input can give the client work. */
     public static final long NEVER = Long.MAX_VALUE;
 
-    public ClientEngine(Identity identity, ClientOptions options, Network network, RandomGenerator random) {}
+    private final Context context;
+    private final Routes routes;
+    private final Topics topics;
+
+    public ClientEngine(Identity identity, ClientOptions options, Network network, RandomGenerator random) {
+        this.context = new Context(identity, options, network, random);
+        this.routes = new Routes(context);
+        this.topics = new Topics(context, routes);
+    }
 
     /** The monotonic time drives timers. The wall clock only numbers a publisher's session. */
-    public void setTime(long monotonicMicros, long wallMillis) {}
+    public void setTime(long monotonicMicros, long wallMillis) {
+        context.agenda.advanceTo(monotonicMicros);
+        context.wallMillis = wallMillis;
+    }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
-        return NEVER;
+        return context.agenda.run();
     }
 
     public PublisherEngine newPublisher(PublisherOptions options) {
-        throw new UnsupportedOperationException();
+        return newPublisher(options, bytes -> {});
+    }
+
+    /** @param onReleased gets each message's {@link Pending#costBytes} once the engine has let go of it */
+    public PublisherEngine newPublisher(PublisherOptions options, IntConsumer onReleased) {
+        // Deriving the keys takes as long as dozens of publishes, so the first message should not pay for it.
+        context.tagKeys(0);
+        return new PublisherEngine(context, routes, topics, options, onReleased);
     }
 
     public SubscriberEngine newSubscriber(MessageHandler handler) {
-        throw new UnsupportedOperationException();
+        return new SubscriberEngine(context, routes, topics, handler);
     }
 
+    /** @throws MalformedException if the name or the count is not allowed */
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
-        throw new UnsupportedOperationException();
+        return topics.create(new CreateTopic(name, partitionCount));
     }
 
     public CompletableFuture<Topic> topic(String name) {
-        throw new UnsupportedOperationException();
+        var result = new CompletableFuture<Topic>();
+        topics.find(name, context.requestDeadline(), result::complete, result::completeExceptionally);
+        return result;
     }
 
     public CompletableFuture<TopicList> listTopics() {
-        throw new UnsupportedOperationException();
+        return topics.list();
     }
 
-    public void disconnect() {}
+    /** Every node's word about itself, by group and then by member. */
+    public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
+        var result = CompletableFuture.completedFuture(List.<MemberStatus>of());
+        for (int group = 0; group < context.roster.groups().size(); group++) {
+            result = result.thenCombine(
+                    statusOf(group, withViews),
+                    (earlier, more) -> Stream.concat(earlier.stream(), more.stream())
+                            .toList());
+        }
+        return result;
+    }
 
-    public void reconnect() {}
+    private CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+        var result = new CompletableFuture<List<MemberStatus>>();
+        var answers = new TreeMap<Integer, NodeStatus>();
+        Survey.run(
+                context,
+                routes.main(group),
+                id -> new ToNode.StatusQuery(id, withViews),
+                (member, answer) -> {
+                    if (answer instanceof ToClient.Status status) {
+                        answers.put(member, status.status());
+                    }
+                    return answers.containsKey(member);
+                },
+                context.members().size(),
+                count -> result.complete(context.members().stream()
+                        .map(member ->
+                                new MemberStatus(group, member, context.roster.memberName(member), answers.get(member)))
+                        .toList()));
+        return result;
+    }
 
-    public void close() {}
+    /** Closes every connection, and keeps all positions and unacknowledged messages. */
+    public void disconnect() {
+        routes.disconnect();
+    }
+
+    public void reconnect() {
+        if (!context.isClosed) {
+            routes.reconnect();
+        }
+    }
+
+    /** Fails whatever is unfinished. Take one more turn, so that the futures hear of it. */
+    public void close() {
+        context.isClosed = true;
+        List.copyOf(context.closers).forEach(Runnable::run);
+        topics.close();
+        routes.disconnect();
+    }
 }

@@ -1,24 +1,232 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
-/** One publisher ID's messages. */
+/** One publisher ID's messages. It takes all that it is given: bounding that is up to the caller. */
 public final class PublisherEngine {
+    /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
+    private static final int SESSIONS_PER_MILLI = 1 << 16;
+
+    private static final long STICKY_MICROS = Agenda.MILLIS;
+    private static final long RESURVEY_MICROS = Agenda.SECONDS;
+
+    private final Context context;
+    private final Routes routes;
+    private final Topics topics;
+    private final PublisherId id;
+    private final Compression compression;
+    private final long session;
+    private final Outcomes outcomes;
+    private final Map<Integer, Outbox> outboxesByGroup = new TreeMap<>();
+    private final Map<String, Deque<Pending>> awaitingTopic = new TreeMap<>();
+    private final Runnable closer = this::close;
+    private @Nullable ClientException stoppedBy;
+    private int stickyChoice;
+    private long stickySinceMicros;
+
+    PublisherEngine(Context context, Routes routes, Topics topics, PublisherOptions options, IntConsumer onReleased) {
+        this.context = context;
+        this.routes = routes;
+        this.topics = topics;
+        this.id = new PublisherId(context.identity.credential().app(), options.instance());
+        this.compression = options.compression();
+        this.session = Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
+        this.outcomes = new Outcomes(context, options.deliveryTimeout(), onReleased);
+        this.stickyChoice = context.random.nextInt(Integer.MAX_VALUE);
+        this.stoppedBy = context.isClosed ? Context.closed() : null;
+        context.closers.add(closer);
+    }
+
     public PublisherId id() {
-        throw new UnsupportedOperationException();
+        return id;
     }
 
     public CompletableFuture<Receipt> send(OutgoingMessage message) {
-        throw new UnsupportedOperationException();
+        try {
+            return send(Pending.of(message, compression));
+        } catch (ClientException tooLarge) {
+            return CompletableFuture.failedFuture(tooLarge);
+        }
     }
 
+    public CompletableFuture<Receipt> send(Pending message) {
+        outcomes.add(message);
+        Topic topic = topics.known(message.topic);
+        if (stoppedBy != null) {
+            outcomes.fail(message, stoppedBy);
+        } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
+            message.joinQueue(awaitingTopic.computeIfAbsent(message.topic, this::lookUp));
+        } else {
+            assign(topic, message);
+        }
+        return message.receipt;
+    }
+
+    CompletableFuture<Receipt> sendCommand(Encodable command) {
+        var message = new Pending("", null, null, null, command.encode());
+        outcomes.add(message);
+        if (stoppedBy != null) {
+            outcomes.fail(message, stoppedBy);
+        } else {
+            outbox(0).add(Catalog.GOVERNANCE_PARTITION, message);
+        }
+        return message.receipt;
+    }
+
+    private Deque<Pending> lookUp(String name) {
+        var waiting = new ArrayDeque<Pending>();
+        topics.find(
+                name,
+                ClientEngine.NEVER,
+                topic -> {
+                    awaitingTopic.remove(name);
+                    for (Pending message; (message = waiting.poll()) != null; ) {
+                        assign(topic, message);
+                    }
+                },
+                error -> {
+                    awaitingTopic.remove(name);
+                    outcomes.failAll(waiting, error);
+                });
+        return waiting;
+    }
+
+    private void assign(Topic topic, Pending message) {
+        int index = message.partition != null
+                ? message.partition
+                : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
+        if (index < topic.partitionCount()) {
+            outbox(topic.group()).add(topic.partitionId(index), message);
+        } else {
+            outcomes.fail(message, Topics.noSuchPartition(topic, index));
+        }
+    }
+
+    /** Messages without a key that come together go to one partition, where they share a slice. */
+    private int stickyChoice() {
+        if (context.now() - stickySinceMicros >= STICKY_MICROS) {
+            stickySinceMicros = context.now();
+            stickyChoice = (stickyChoice + 1) & Integer.MAX_VALUE;
+        }
+        return stickyChoice;
+    }
+
+    private Outbox outbox(int group) {
+        Outbox outbox = outboxesByGroup.get(group);
+        if (outbox == null) {
+            outbox = new Outbox(context, routes.main(group), id, session, outcomes, this::stop);
+            outboxesByGroup.put(group, outbox);
+        }
+        return outbox;
+    }
+
+    /** The number that the log expects next, by the newest slice that a quorum of members can prove. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
-        throw new UnsupportedOperationException();
+        var result = new CompletableFuture<Long>();
+        long deadlineMicros = context.requestDeadline();
+        topics.find(
+                partition.topic(),
+                deadlineMicros,
+                topic -> {
+                    if (partition.partition() < topic.partitionCount()) {
+                        surveySequence(topic.group(), topic.partitionId(partition.partition()), deadlineMicros, result);
+                    } else {
+                        result.completeExceptionally(Topics.noSuchPartition(topic, partition.partition()));
+                    }
+                },
+                result::completeExceptionally);
+        return result;
     }
 
-    public void close() {}
+    private void surveySequence(int group, int partition, long deadlineMicros, CompletableFuture<Long> result) {
+        if (stoppedBy != null) {
+            result.completeExceptionally(stoppedBy);
+            return;
+        }
+        Lane lane = outbox(group).lane(partition);
+        Survey.run(
+                context,
+                routes.main(group),
+                queryId -> new ToNode.SequenceQuery(queryId, id, partition),
+                (member, answer) -> answer instanceof ToClient.Latest latest && learn(lane, latest.proof()),
+                context.quorum(),
+                answers -> {
+                    if (answers >= context.quorum() || stoppedBy != null) {
+                        completeUnlessStopped(result, lane.provenNextSequence());
+                    } else if (context.now() >= deadlineMicros) {
+                        result.completeExceptionally(new ClientException(
+                                Failure.UNAVAILABLE,
+                                "Only " + answers + " members answered, too few to be sure of the next sequence"
+                                        + " number. Check their status, then try again."));
+                    } else {
+                        context.agenda
+                                .alarm(() -> surveySequence(group, partition, deadlineMicros, result))
+                                .setIn(context.jittered(RESURVEY_MICROS));
+                    }
+                });
+    }
+
+    private void completeUnlessStopped(CompletableFuture<Long> result, long sequence) {
+        if (stoppedBy == null) {
+            result.complete(sequence);
+        } else {
+            result.completeExceptionally(stoppedBy);
+        }
+    }
+
+    private boolean learn(Lane lane, @Nullable SliceProof latest) throws InvalidProofException {
+        if (latest != null && latest.header().nextSequence() > lane.provenNextSequence()) {
+            InvalidProofException.check(
+                    latest.header().publisher().equals(id) && latest.header().partition() == lane.partition,
+                    "the proof is for another publisher or partition");
+            context.verifier.verify(latest);
+            lane.learn(latest.header());
+        }
+        return true;
+    }
+
+    /** Completes when the future of every message sent so far has, whatever the outcomes. */
+    public CompletableFuture<Void> flush() {
+        var result = new CompletableFuture<Void>();
+        // Outcomes decided in this turn are told first.
+        CompletableFuture<Void> untold = outcomes.flush();
+        context.agenda.later(() -> untold.thenRun(() -> result.complete(null)));
+        return result;
+    }
+
+    /** Fails what has not been sent, and all that comes later. Slices already out still get their proofs. */
+    private void stop(ClientException error) {
+        stoppedBy = error;
+        awaitingTopic.values().forEach(waiting -> outcomes.failAll(waiting, error));
+        outboxesByGroup.values().forEach(outbox -> outbox.failQueued(error));
+    }
+
+    /** Fails every message that has no outcome yet. */
+    public void close() {
+        stop(Context.closed());
+        outboxesByGroup.values().forEach(Outbox::close);
+        outcomes.close();
+        context.closers.remove(closer);
+    }
 }

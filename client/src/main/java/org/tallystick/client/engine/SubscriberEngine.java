@@ -1,22 +1,280 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
 
-/** One reader of any number of partitions. */
+/** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
 public final class SubscriberEngine {
+    private static final long RESURVEY_MICROS = Agenda.SECONDS;
+
+    /** A message, or the error that follows the partition's last one. */
+    private record Item(Cursor cursor, @Nullable Message message, @Nullable ClientException error) {}
+
+    private final Context context;
+    private final Routes routes;
+    private final Topics topics;
+    private final MessageHandler handler;
+    private final Map<Integer, Feed> feedsByGroup = new TreeMap<>();
+    private final Map<TopicPartition, Cursor> cursors = new HashMap<>();
+    private final Set<TopicPartition> paused = new HashSet<>();
+
+    /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
+    private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
+
+    private final Set<CompletableFuture<Void>> unfinished = new LinkedHashSet<>();
+    private final ArrayDeque<Item> backlog = new ArrayDeque<>();
+    private final Agenda.Chore drain;
+    private final Runnable closer = this::close;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    SubscriberEngine(Context context, Routes routes, Topics topics, MessageHandler handler) {
+        this.context = context;
+        this.routes = routes;
+        this.topics = topics;
+        this.handler = handler;
+        this.drain = context.agenda.chore(this::drain);
+        this.isClosed = context.isClosed;
+        context.closers.add(closer);
+    }
+
+    /** Reads every partition of a topic. The future completes once the start is fixed. */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
-        throw new UnsupportedOperationException();
+        if (start instanceof Position) {
+            throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
+        }
+        return start(topic, found -> IntStream.range(0, found.partitionCount()), start);
     }
 
+    /** Reads one partition from here, whether or not it was being read. Nothing from before reaches the handler. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
-        throw new UnsupportedOperationException();
+        if (start instanceof Position position && !position.topicPartition().equals(partition)) {
+            throw new IllegalArgumentException("The position is in " + position.topicPartition() + ", not " + partition);
+        }
+        return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
     }
 
-    public void pauseAll() {}
+    private CompletableFuture<Void> start(String name, Function<Topic, IntStream> indexes, Start start) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(Context.closed());
+        }
+        var result = new CompletableFuture<Void>();
+        unfinished.add(result);
+        result.whenComplete((done, error) -> unfinished.remove(result));
+        Consumer<ClientException> onError = error -> context.agenda.later(() -> {
+            if (result.completeExceptionally(error)) {
+                handler.onError(error);
+            }
+        });
+        withTopic(name, onError, topic -> {
+            var starts = new ArrayList<CompletableFuture<Void>>();
+            try {
+                indexes.apply(topic).forEach(index -> starts.add(open(topic, index, start)));
+            } catch (ClientException error) {
+                onError.accept(error);
+                return;
+            }
+            CompletableFuture.allOf(starts.toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> context.complete(result, null));
+        });
+        return result;
+    }
 
-    public void resumeAll() {}
+    private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
+        Topic known = topics.known(name);
+        if (known != null && !awaitingTopic.containsKey(name)) {
+            action.accept(known);
+            return;
+        }
+        awaitingTopic.computeIfAbsent(name, ignored -> new ArrayList<>()).add(action);
+        topics.find(
+                name,
+                ClientEngine.NEVER,
+                topic -> {
+                    List<Consumer<Topic>> actions = awaitingTopic.remove(name);
+                    if (actions != null) {
+                        actions.forEach(waiting -> waiting.accept(topic));
+                    }
+                },
+                error -> {
+                    awaitingTopic.remove(name);
+                    onError.accept(error);
+                });
+    }
 
-    public void close() {}
+    private CompletableFuture<Void> open(Topic topic, int index, Start start) {
+        if (index >= topic.partitionCount()) {
+            throw Topics.noSuchPartition(topic, index);
+        }
+        var name = new TopicPartition(topic.name(), index);
+        int partition = topic.partitionId(index);
+        retire(name);
+        if (start instanceof Position position && !couldBeIn(partition, position.batch())) {
+            throw Cursor.diverged(position);
+        }
+        Feed feed = feedsByGroup.computeIfAbsent(
+                topic.group(), group -> new Feed(context, routes.takeForReading(group), this));
+        var cursor = new Cursor(context, feed, name, partition, start);
+        cursors.put(name, cursor);
+        var fixed = new CompletableFuture<Void>();
+        if (start instanceof Start.End) {
+            findEnd(cursor, fixed);
+        } else {
+            activate(cursor, fixed);
+        }
+        return fixed;
+    }
+
+    private boolean couldBeIn(int partition, ChainHead pinned) {
+        return pinned.height() > 0
+                ? pinned.partition() == partition
+                : pinned.equals(ChainHead.genesis(context.roster.exchange(), partition));
+    }
+
+    /** An end that is too early only gives the application some older messages, so any answers will do if few come. */
+    private void findEnd(Cursor cursor, CompletableFuture<Void> fixed) {
+        var newest = new ProvenHead(context, cursor.partition);
+        Survey.run(context, cursor.feed.route, newest::question, newest, context.quorum(), answers -> {
+            if (cursor.isRetired) {
+                fixed.complete(null);
+            } else if (answers > 0) {
+                cursor.startAtEnd(newest.head());
+                activate(cursor, fixed);
+            } else {
+                context.agenda.alarm(() -> findEnd(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS));
+            }
+        });
+    }
+
+    private void activate(Cursor cursor, CompletableFuture<Void> fixed) {
+        cursor.isPaused = paused.contains(cursor.name);
+        if (!cursor.isPaused) {
+            cursor.feed.add(cursor);
+        }
+        fixed.complete(null);
+    }
+
+    /** Where each partition that was sought to a position, or to its end, began. */
+    public List<Position> starts() {
+        return cursors.values().stream().map(cursor -> cursor.origin).filter(Objects::nonNull).toList();
+    }
+
+    public void unsubscribe(TopicPartition partition) {
+        List<Consumer<Topic>> earlier = awaitingTopic.get(partition.topic());
+        if (earlier != null) {
+            earlier.add(topic -> retire(partition));
+        }
+        retire(partition);
+    }
+
+    private void retire(TopicPartition name) {
+        Cursor cursor = cursors.remove(name);
+        if (cursor != null) {
+            cursor.isRetired = true;
+            cursor.feed.remove(cursor);
+        }
+    }
+
+    /** Drops what has been fetched but not handed over, so a paused partition holds no memory and holds up no other. */
+    public void pause(TopicPartition partition) {
+        paused.add(partition);
+        Cursor cursor = cursors.get(partition);
+        if (cursor != null) {
+            cursor.isPaused = true;
+            cursor.feed.remove(cursor);
+        }
+    }
+
+    public void resume(TopicPartition partition) {
+        Cursor cursor = cursors.get(partition);
+        if (!paused.remove(partition) || cursor == null || !cursor.isPaused) {
+            return;
+        }
+        if (cursor.resumeAt instanceof Start.End) {
+            cursor.isPaused = false;
+        } else {
+            open(Objects.requireNonNull(topics.known(partition.topic())), partition.partition(), cursor.resumeAt);
+        }
+    }
+
+    /** Stays connected, hands over nothing, and lets the member's credit run out. */
+    public void pauseAll() {
+        isPaused = true;
+    }
+
+    public void resumeAll() {
+        if (isPaused) {
+            isPaused = false;
+            drain.request();
+            feedsByGroup.values().forEach(Feed::onResumed);
+        }
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    void enqueue(Cursor cursor, Message message) {
+        backlog.add(new Item(cursor, message, null));
+        drain.request();
+    }
+
+    /** Stops a partition. The application hears why after the messages that were verified before. */
+    void stop(Cursor cursor, ClientException error) {
+        cursor.feed.remove(cursor);
+        backlog.add(new Item(cursor, null, error));
+        drain.request();
+    }
+
+    private void drain() {
+        ClientException lastError = null;
+        for (Item item; !isPaused && (item = backlog.poll()) != null; ) {
+            if (!item.cursor.isActive()) {
+                continue;
+            }
+            if (item.message != null) {
+                item.cursor.resumeAt = item.message.positionAfter();
+                handler.onMessage(item.message);
+            } else if (item.error != null && !item.error.equals(lastError)) {
+                lastError = item.error;
+                handler.onError(item.error);
+            }
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+        cursors.values().forEach(cursor -> cursor.isRetired = true);
+        awaitingTopic.clear();
+        backlog.clear();
+        for (Feed feed : feedsByGroup.values()) {
+            feed.close();
+            routes.giveBack(feed.route);
+        }
+        feedsByGroup.clear();
+        unfinished.forEach(result -> context.fail(result, Context.closed()));
+        context.closers.remove(closer);
+    }
 }

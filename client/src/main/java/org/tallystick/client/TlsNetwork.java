@@ -1,0 +1,89 @@
+package org.tallystick.client;
+
+import java.nio.ByteBuffer;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.engine.Network;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.Peer;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+
+/** The engine's connections, as frames over mutual TLS. */
+final class TlsNetwork implements Network {
+    private final Transport transport;
+    private final Loop loop;
+    private final org.tallystick.transport.Identity self;
+    private final Driver driver;
+
+    TlsNetwork(Transport transport, Loop loop, Identity identity, Driver driver) {
+        this.transport = transport;
+        this.loop = loop;
+        this.self = org.tallystick.transport.Identity.ofApp(
+                identity.roster(), identity.credential(), identity.keys().signing());
+        this.driver = driver;
+    }
+
+    @Override
+    public Network.Connection connect(int group, int member, Receiver receiver) {
+        var connection =
+                transport.connect(loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, new Handler(receiver));
+        return new Network.Connection() {
+            @Override
+            public void send(ToNode message) {
+                // The engine counts on order without loss, so a node that has stopped reading loses the connection.
+                if (!connection.send(message) && connection.isOpen()) {
+                    connection.close();
+                }
+            }
+
+            @Override
+            public void close() {
+                connection.close();
+            }
+        };
+    }
+
+    private final class Handler implements ConnectionHandler {
+        private final Receiver receiver;
+
+        Handler(Receiver receiver) {
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void onFrame(org.tallystick.transport.Connection connection, ByteBuffer payload) {
+            driver.setTime();
+            ToClient message;
+            try {
+                message = ByteReader.decode(payload, ToClient::read);
+            } catch (MalformedException e) {
+                receiver.onMalformed(String.valueOf(e.getMessage()));
+                return;
+            }
+            receiver.onMessage(message);
+        }
+
+        @Override
+        public void onFramesRead(org.tallystick.transport.Connection connection) {
+            driver.turn();
+        }
+
+        @Override
+        public void onClose(org.tallystick.transport.Connection connection, TransportException cause) {
+            driver.setTime();
+            receiver.onClosed(printable(String.valueOf(cause.getMessage())));
+            driver.turn();
+        }
+    }
+
+    /** The text may quote the node, and ends up on a terminal. */
+    private static String printable(String text) {
+        return text.replaceAll("\\p{C}", "?");
+    }
+}

@@ -1,0 +1,129 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.tallystick.client.model.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
+
+/** What all the parts of one engine share. */
+final class Context {
+    /** Members sign one envelope for many partitions, so a hit comes within milliseconds of the miss, or never. */
+    private static final int SIGNATURES_REMEMBERED = 256;
+
+    final Agenda agenda = new Agenda();
+    final Identity identity;
+    final Roster roster;
+    final ClientOptions options;
+    final Network network;
+    final RandomGenerator random;
+    final Verifier verifier;
+    final int home;
+    long wallMillis;
+    boolean isOffline;
+    boolean isClosed;
+
+    /** Closes each publisher and subscriber that is still open. */
+    final List<Runnable> closers = new ArrayList<>(1);
+
+    private final Map<Integer, List<TagKey>> tagKeysByGroup = new TreeMap<>();
+    private long lastId;
+
+    Context(Identity identity, ClientOptions options, Network network, RandomGenerator random) {
+        this.identity = identity;
+        this.roster = identity.roster();
+        this.options = options;
+        this.network = network;
+        this.random = random;
+        this.verifier = new Verifier(
+                roster,
+                Objects.requireNonNullElseGet(options.signatures(), () -> new SignatureCache(SIGNATURES_REMEMBERED)));
+        this.home = Objects.checkIndex(
+                Objects.requireNonNullElse(
+                        options.home(), identity.credential().app().member()),
+                roster.members().size());
+    }
+
+    long now() {
+        return agenda.now();
+    }
+
+    long requestDeadline() {
+        return now() + microsOf(options.requestTimeout());
+    }
+
+    /** At least 1, and small enough to add to a time. */
+    static long microsOf(Duration duration) {
+        return Math.max(1, Math.min(TimeUnit.MICROSECONDS.convert(duration), Long.MAX_VALUE / 4));
+    }
+
+    static ClientException closed() {
+        return new ClientException(Failure.CLOSED, "The client, publisher or subscriber has been closed.");
+    }
+
+    long nextId() {
+        return ++lastId;
+    }
+
+    /** Up to half as long again, so that clients who saw the same fault do not all act at once. */
+    long jittered(long micros) {
+        return micros + random.nextLong(micros / 2 + 1);
+    }
+
+    /** The members that the client may talk to. */
+    List<Integer> members() {
+        return options.homeOnly()
+                ? List.of(home)
+                : IntStream.range(0, roster.members().size()).boxed().toList();
+    }
+
+    /** How many of {@link #members} may lie. */
+    int maxFaulty() {
+        return options.homeOnly() ? 0 : roster.group(0).maxFaulty();
+    }
+
+    /** Among so many, at least one honest member has attested whatever is certified. */
+    int quorum() {
+        return options.homeOnly() ? 1 : roster.group(0).quorum();
+    }
+
+    List<TagKey> tagKeys(int group) {
+        return tagKeysByGroup.computeIfAbsent(
+                group,
+                ignored -> roster.group(group).nodes().stream()
+                        // A node with a useless key gets a useless tag, and checks the signature instead.
+                        .map(node -> agree(node.keys().agreement())
+                                .or(() -> agree(identity.keys().agreement().publicKey()))
+                                .orElseThrow())
+                        .toList());
+    }
+
+    private Optional<TagKey> agree(AgreementKey other) {
+        return identity.keys()
+                .agreement()
+                .agree(other, roster.exchange(), identity.credential().app());
+    }
+
+    <T> void complete(CompletableFuture<T> future, @Nullable T value) {
+        agenda.later(() -> future.complete(value));
+    }
+
+    void fail(CompletableFuture<?> future, ClientException error) {
+        agenda.later(() -> future.completeExceptionally(error));
+    }
+}

@@ -1,0 +1,274 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One subscriber's subscriptions in one group, kept up through every change of member. */
+final class Feed implements Traffic {
+    /** Bounds what a member may have on its way, plus what waits for a paused application. */
+    private static final int WINDOW_BYTES = 4 * Limits.MIB;
+
+    private static final long RETRY_MICROS = 200 * Agenda.MILLIS;
+
+    /** A member may lag a moment behind the one that a new topic was learnt from. */
+    private static final int REFUSALS_TOLERATED = 8;
+
+    final Route route;
+
+    private final Context context;
+    private final SubscriberEngine subscriber;
+    private final NavigableMap<Integer, Cursor> cursors = new TreeMap<>();
+    private final Set<Cursor> unsubscribed = new LinkedHashSet<>();
+    private final Set<Cursor> refused = new LinkedHashSet<>();
+    private final Map<Long, List<Cursor>> unconfirmed = new HashMap<>(2);
+    private final Agenda.Chore subscribe;
+    private final Agenda.Alarm retry;
+    private final HeadWatch watch;
+    private @Nullable Link link;
+    private long receivedBytes;
+    private long freeSinceMicros;
+
+    Feed(Context context, Route route, SubscriberEngine subscriber) {
+        this.context = context;
+        this.route = route;
+        this.subscriber = subscriber;
+        this.subscribe = context.agenda.chore(this::subscribe);
+        this.retry = context.agenda.alarm(this::retry);
+        this.watch = new HeadWatch(context, this);
+        route.add(this);
+    }
+
+    NavigableMap<Integer, Cursor> cursors() {
+        return cursors;
+    }
+
+    long receivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Whether one member has been in use, and free to deliver, ever since. Only then does it answer for a delay. */
+    boolean hasBeenFreeSince(long micros) {
+        return link != null && link.equals(route.reader()) && !subscriber.isPaused() && freeSinceMicros <= micros;
+    }
+
+    void add(Cursor cursor) {
+        cursors.put(cursor.partition, cursor);
+        unsubscribed.add(cursor);
+        subscribe.request();
+        watch.start();
+    }
+
+    void remove(Cursor cursor) {
+        if (cursors.remove(cursor.partition, cursor) && link != null && cursor.subscriptionId != 0) {
+            link.send(new ToNode.Unsubscribe(List.of(cursor.partition)));
+        }
+    }
+
+    void onResumed() {
+        freeSinceMicros = context.now();
+        subscribe.request();
+    }
+
+    private void subscribe() {
+        route.wake();
+        Link reader = route.reader();
+        if (!Objects.equals(reader, link)) {
+            moveTo(reader);
+        }
+        if (reader == null) {
+            return;
+        }
+        var request = new ArrayList<Cursor>();
+        for (Cursor cursor : unsubscribed) {
+            if (cursor.isActive() && !cursor.isLocated()) {
+                locate(reader, cursor);
+            } else if (cursor.isActive()) {
+                request.add(cursor);
+            }
+        }
+        unsubscribed.clear();
+        for (int from = 0; from < request.size(); from += ToNode.MAX_ITEMS) {
+            send(reader, request.subList(from, Math.min(request.size(), from + ToNode.MAX_ITEMS)));
+        }
+        grantCredit();
+    }
+
+    private void moveTo(@Nullable Link reader) {
+        link = reader;
+        freeSinceMicros = context.now();
+        unconfirmed.clear();
+        refused.clear();
+        for (Cursor cursor : cursors.values()) {
+            cursor.isSubscribed = false;
+            cursor.subscriptionId = 0;
+            cursor.refusals = 0;
+            cursor.forgetClaim();
+            unsubscribed.add(cursor);
+        }
+    }
+
+    private void send(Link reader, List<Cursor> request) {
+        long id = context.nextId();
+        request.forEach(cursor -> cursor.subscriptionId = id);
+        unconfirmed.put(id, request);
+        reader.send(new ToNode.Subscribe(
+                id,
+                request.stream()
+                        .map(cursor -> new PartitionHeight(cursor.partition, cursor.height()))
+                        .toList()));
+    }
+
+    /** Finds the batch that holds the cursor's offset, or the head to wait at if the log is not there yet. */
+    private void locate(Link reader, Cursor cursor) {
+        var newest = new ProvenHead(context, cursor.partition);
+        reader.ask(newest::question, headAnswer -> {
+            if (headAnswer == null || !isStillLocating(reader, cursor)) {
+                return;
+            }
+            if (!newest.accept(reader.member, headAnswer)) {
+                onRefused(cursor, headAnswer);
+            } else if (newest.head().nextOffset() <= cursor.nextOffset()) {
+                cursor.startAt(newest.head());
+                add(cursor);
+            } else {
+                reader.ask(id -> new ToNode.Locate(id, cursor.partition, cursor.nextOffset()), answer -> {
+                    if (answer != null && isStillLocating(reader, cursor)) {
+                        onLocated(cursor, answer, newest.head());
+                    }
+                });
+            }
+        });
+    }
+
+    private boolean isStillLocating(Link asked, Cursor cursor) {
+        return asked.equals(link) && cursor.isActive() && !cursor.isLocated();
+    }
+
+    private void onLocated(Cursor cursor, ToClient answer, ChainHead proven) {
+        if (answer instanceof ToClient.Located located && located.height() > 0 && located.height() <= proven.height()) {
+            cursor.startAtClaimed(located.height());
+            add(cursor);
+        } else {
+            onRefused(cursor, answer);
+        }
+    }
+
+    private void onRefused(Cursor cursor, ToClient answer) {
+        Problem problem = answer instanceof ToClient.Failed failed ? failed.problem() : Problem.UNAVAILABLE;
+        cursor.isSubscribed = false;
+        cursor.subscriptionId = 0;
+        if (problem == Problem.DAMAGED && context.options.homeOnly()) {
+            subscriber.stop(
+                    cursor,
+                    new ClientException(
+                            Failure.BAD_DATA,
+                            context.roster.memberName(context.home) + "'s copy of " + cursor.name + " is damaged at or"
+                                    + " after offset " + cursor.nextOffset() + ". None of the damaged data was"
+                                    + " accepted. Read from another member."));
+            return;
+        }
+        if (problem == Problem.DAMAGED || ++cursor.refusals > REFUSALS_TOLERATED) {
+            route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + cursor.name + ": " + problem);
+        }
+        refused.add(cursor);
+        retry.setIn(context.jittered(RETRY_MICROS));
+    }
+
+    private void retry() {
+        unsubscribed.addAll(refused);
+        refused.clear();
+        subscribe.request();
+    }
+
+    private void grantCredit() {
+        if (link != null && !subscriber.isPaused() && link.creditBytes <= WINDOW_BYTES / 2) {
+            link.send(new ToNode.Credit((int) (WINDOW_BYTES - link.creditBytes)));
+            link.creditBytes = WINDOW_BYTES;
+        }
+    }
+
+    @Override
+    public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (message instanceof ToClient.Deliver deliver) {
+            if (deliver.range().partition() != Catalog.GOVERNANCE_PARTITION) {
+                onRange(from, deliver.range());
+            }
+        } else if (message instanceof ToClient.Subscribed subscribed && from.equals(link)) {
+            for (Cursor cursor : Objects.requireNonNullElse(unconfirmed.remove(subscribed.id()), List.<Cursor>of())) {
+                cursor.isSubscribed |= cursor.subscriptionId == subscribed.id();
+            }
+        } else if (message instanceof ToClient.Failed failed && from.equals(link)) {
+            Cursor cursor = cursors.get(failed.partition());
+            if (cursor != null && cursor.subscriptionId != 0 && cursor.subscriptionId == failed.id()) {
+                onRefused(cursor, failed);
+            }
+        }
+    }
+
+    private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
+        // The client counts a grant before the member does, and a delivery after, so an honest member always passes.
+        InvalidProofException.check(from.creditBytes > 0, "it delivers more than it was asked for");
+        from.creditBytes -= range.sizeBytes();
+        if (from.creditBytes <= WINDOW_BYTES / 2) {
+            subscribe.request();
+        }
+        Cursor cursor = cursors.get(range.partition());
+        if (!from.equals(link) || cursor == null || !cursor.isSubscribed) {
+            return;
+        }
+        var source = new Message.Source(from.member, from.standing() != Standing.CURRENT);
+        try {
+            cursor.advance(context, range, source, message -> subscriber.enqueue(cursor, message));
+            receivedBytes += range.sizeBytes();
+        } catch (ClientException diverged) {
+            subscriber.stop(cursor, diverged);
+        }
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !cursors.isEmpty() && !subscriber.isPaused();
+    }
+
+    @Override
+    public void onRouteChanged() {
+        if (route.reader() == null) {
+            moveTo(null);
+        }
+        subscribe.request();
+    }
+
+    @Override
+    public void onBadData(ClientException error) {
+        List.copyOf(cursors.values()).forEach(cursor -> subscriber.stop(cursor, error));
+    }
+
+    void close() {
+        cursors.clear();
+        unsubscribed.clear();
+        refused.clear();
+        route.remove(this);
+    }
+}

@@ -1,0 +1,258 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Replays the governance log while somebody waits for something in it. What is there needs only its certificate. That
+ * something is not there takes a quorum of members, because one member may lag or lie.
+ */
+final class GovernanceReader implements Traffic {
+    private static final int PARTITION = Catalog.GOVERNANCE_PARTITION;
+    private static final long CHECK_MICROS = 250 * Agenda.MILLIS;
+    private static final long RESURVEY_MICROS = 2 * Agenda.SECONDS;
+    private static final long PATIENCE_MICROS = 2 * Agenda.SECONDS;
+    private static final long FORGET_MICROS = 5 * Agenda.SECONDS;
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    /** How sure a wait must be that nothing more is coming before it gives up. */
+    enum Assurance {
+        ONE_MEMBER,
+        /** Those members that answer, however few. */
+        BEST_EFFORT,
+        QUORUM
+    }
+
+    interface Outcome {
+        /** @param isConfirmed whether a quorum has shown that the catalog lacks nothing older than the wait */
+        void accept(Catalog catalog, boolean isConfirmed);
+    }
+
+    private static final class Wait {
+        final Predicate<Catalog> goal;
+        final Assurance assurance;
+        final long deadlineMicros;
+        final Outcome outcome;
+        final Consumer<ClientException> onFailure;
+        boolean isSurveyed;
+        boolean isConfirmed;
+
+        Wait(
+                Predicate<Catalog> goal,
+                Assurance assurance,
+                long deadlineMicros,
+                Outcome outcome,
+                Consumer<ClientException> onFailure) {
+            this.goal = goal;
+            this.assurance = assurance;
+            this.deadlineMicros = deadlineMicros;
+            this.outcome = outcome;
+            this.onFailure = onFailure;
+        }
+    }
+
+    private final Context context;
+    private final Route route;
+    private final List<Wait> waits = new ArrayList<>();
+    private final Agenda.Chore advance;
+    private final Agenda.Alarm check;
+    private final Agenda.Alarm forget;
+    private final Patience patience;
+    private Catalog catalog;
+    private boolean hasForgotten;
+    private @Nullable Link link;
+    private long subscriptionId;
+    private boolean isSubscribed;
+    private long claimedHeight = UNKNOWN;
+    private long provenHeight;
+    private long progressAtMicros;
+    private long nextSurveyAtMicros = Long.MIN_VALUE;
+
+    GovernanceReader(Context context, Route route) {
+        this.context = context;
+        this.route = route;
+        this.catalog = new Catalog(context.roster);
+        this.advance = context.agenda.chore(this::advance);
+        this.check = context.agenda.alarm(this::advance);
+        this.forget = context.agenda.alarm(this::forget);
+        this.patience = new Patience(context.agenda, PATIENCE_MICROS);
+        route.add(this);
+    }
+
+    /** Calls {@code outcome} once the goal holds, or there is assurance that it does not. */
+    void await(
+            Predicate<Catalog> goal,
+            Assurance assurance,
+            long deadlineMicros,
+            Outcome outcome,
+            Consumer<ClientException> onFailure) {
+        waits.add(new Wait(goal, assurance, deadlineMicros, outcome, onFailure));
+        forget.cancel();
+        advance.request();
+    }
+
+    /** The log is known to reach this height. */
+    void expect(long height) {
+        provenHeight = Math.max(provenHeight, height);
+    }
+
+    private void advance() {
+        long height = catalog.head().height();
+        boolean isCaughtUp = link != null && height >= Math.max(claimedHeight, provenHeight);
+        waits.removeIf(wait -> settle(wait, isCaughtUp));
+        if (waits.isEmpty()) {
+            stop();
+            return;
+        }
+        check.setIn(CHECK_MICROS);
+        route.wake();
+        Link reader = route.reader();
+        if (!Objects.equals(reader, link)) {
+            subscribe(reader);
+        } else if (isCaughtUp) {
+            progressAtMicros = context.now();
+            route.withdraw(this);
+            survey();
+        } else if (link != null && context.now() - progressAtMicros > patience.micros()) {
+            Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
+            if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
+                patience.ranOut();
+            }
+            subscribe(link);
+        }
+    }
+
+    private boolean settle(Wait wait, boolean isCaughtUp) {
+        boolean isAssured =
+                switch (wait.assurance) {
+                    case ONE_MEMBER -> true;
+                    case BEST_EFFORT -> wait.isSurveyed;
+                    case QUORUM -> wait.isConfirmed;
+                };
+        if (wait.goal.test(catalog) || (isCaughtUp && isAssured)) {
+            Catalog seen = catalog;
+            context.agenda.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
+            return true;
+        }
+        if (context.now() >= wait.deadlineMicros) {
+            var error = new ClientException(
+                    Failure.UNAVAILABLE,
+                    "Too few members answered in time to tell which topics exist. Check their status, then try again.");
+            context.agenda.later(() -> wait.onFailure.accept(error));
+            return true;
+        }
+        return false;
+    }
+
+    private void subscribe(@Nullable Link reader) {
+        link = reader;
+        isSubscribed = false;
+        claimedHeight = UNKNOWN;
+        progressAtMicros = context.now();
+        if (reader == null) {
+            return;
+        }
+        long id = context.nextId();
+        subscriptionId = id;
+        reader.send(new ToNode.Subscribe(
+                id, List.of(new PartitionHeight(PARTITION, catalog.head().height()))));
+        reader.ask(questionId -> new ToNode.HeadQuery(questionId, List.of(PARTITION)), answer -> {
+            if (id == subscriptionId
+                    && answer instanceof ToClient.Heads heads
+                    && !heads.heights().isEmpty()) {
+                claimedHeight = heads.heights().get(0).height();
+                advance.request();
+            }
+        });
+    }
+
+    private void survey() {
+        if (context.now() < nextSurveyAtMicros) {
+            return;
+        }
+        nextSurveyAtMicros = ClientEngine.NEVER;
+        // A wait that begins later may be for a topic created after these answers.
+        List<Wait> covered = List.copyOf(waits);
+        var newest = new ProvenHead(context, catalog.head());
+        Survey.run(context, route, newest::question, newest, context.quorum(), answers -> {
+            boolean isQuorum = answers >= context.quorum();
+            expect(newest.head().height());
+            for (Wait wait : covered) {
+                wait.isSurveyed = true;
+                wait.isConfirmed |= isQuorum;
+            }
+            nextSurveyAtMicros = context.now() + (isQuorum ? 0 : context.jittered(RESURVEY_MICROS));
+            advance.request();
+        });
+    }
+
+    private void stop() {
+        if (link != null) {
+            link.send(new ToNode.Unsubscribe(List.of(PARTITION)));
+            subscribe(null);
+        }
+        check.cancel();
+        route.withdraw(this);
+        if (!hasForgotten && !context.isOffline) {
+            forget.setIn(FORGET_MICROS);
+        }
+    }
+
+    /** Most clients find their topics at the start and never look again. One that does keeps its catalog from then on. */
+    private void forget() {
+        hasForgotten = true;
+        catalog = new Catalog(context.roster);
+    }
+
+    void failAll(ClientException error) {
+        waits.forEach(wait -> context.agenda.later(() -> wait.onFailure.accept(error)));
+        waits.clear();
+        advance.request();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !waits.isEmpty();
+    }
+
+    @Override
+    public void onRouteChanged() {
+        if (isWaiting()) {
+            advance.request();
+        }
+    }
+
+    @Override
+    public void onBadData(ClientException error) {
+        failAll(error);
+    }
+
+    @Override
+    public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (!from.equals(link)) {
+            return;
+        }
+        if (message instanceof ToClient.Subscribed subscribed && subscribed.id() == subscriptionId) {
+            isSubscribed = true;
+        } else if (isSubscribed
+                && message instanceof ToClient.Deliver deliver
+                && deliver.range().partition() == PARTITION) {
+            context.verifier.verifyAfter(catalog.head(), deliver.range());
+            deliver.range().batches().forEach(catalog::apply);
+            progressAtMicros = context.now();
+            advance.request();
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package org.tallystick.client.engine;
+
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
+
+/**
+ * One publisher's sequence numbers in one partition.
+ *
+ * <p>A new process does not know where an earlier one stopped, and that one's slices may still be on their way. So its
+ * first slice goes alone, at the best number known, and is renumbered only on proof that it can never be logged. Once a
+ * slice of this session is in the log, no earlier session's can follow: the numbers are this process's, and it pipelines.
+ */
+final class Lane {
+    /** Small enough that one publisher's slice does not fill a batch. A larger record gets a slice of its own. */
+    private static final int SLICE_BYTES = 256 * Limits.KIB;
+
+    final int partition;
+    final Deque<Pending> queue = new ArrayDeque<>(1);
+
+    private final Outbox outbox;
+    private final Outcomes outcomes;
+
+    /** Slices that would extend the log, in order. */
+    private final Deque<Flight> pipeline = new ArrayDeque<>(1);
+
+    /** Single records under numbers that the log has passed. They only fetch the proof of what it holds. */
+    private final List<Flight> resends = new ArrayList<>();
+
+    private long session;
+    private boolean ownsNumbers;
+    private long nextSequence;
+    private long provenNextSequence;
+    private long provenSession;
+
+    Lane(Outbox outbox, Outcomes outcomes, int partition, long session) {
+        this.outbox = outbox;
+        this.outcomes = outcomes;
+        this.partition = partition;
+        this.session = session;
+    }
+
+    long provenNextSequence() {
+        return provenNextSequence;
+    }
+
+    /** The bytes that the next slice needs at least, or 0 if none can be cut now. */
+    int nextCostBytes() {
+        Pending first = queue.peek();
+        if (first == null) {
+            return 0;
+        }
+        Flight last = pipeline.peekLast();
+        boolean mayFollow = last == null
+                || (ownsNumbers && !last.maySkip && (first.sequence == null || first.sequence == nextSequence));
+        return mayFollow || isResend(first) ? first.record.length + Flight.OVERHEAD_BYTES : 0;
+    }
+
+    private boolean isResend(Pending message) {
+        return message.sequence != null && message.sequence < provenNextSequence;
+    }
+
+    /** Call only if {@link #nextCostBytes} is not 0. */
+    Flight cut(int roomBytes) {
+        List<Pending> messages = take(Math.min(roomBytes - Flight.OVERHEAD_BYTES, SLICE_BYTES));
+        Pending first = messages.get(0);
+        boolean isResend = isResend(first);
+        if (!ownsNumbers && !isResend) {
+            nextSequence = provenNextSequence;
+            session = Math.max(session, provenSession + 1);
+        }
+        long sequence = first.sequence == null ? nextSequence : first.sequence;
+        var bodies = new ArrayList<byte[]>(messages.size());
+        messages.forEach(message -> bodies.add(message.record));
+        Records records = Records.of(bodies);
+        var header = new SliceHeader(outbox.publisher, partition, session, sequence, messages.size(), records.root());
+        var flight = new Flight(this, header, records, messages, !isResend && sequence > nextSequence);
+        (isResend ? resends : pipeline).add(flight);
+        if (!isResend && !flight.maySkip) {
+            nextSequence = header.nextSequence();
+        }
+        return flight;
+    }
+
+    private List<Pending> take(int maxBytes) {
+        var taken = new ArrayList<Pending>(1);
+        int bytes = 0;
+        for (Pending next; (next = queue.peek()) != null && taken.size() < Limits.MAX_SLICE_RECORDS; ) {
+            bytes += Integer.BYTES + next.record.length;
+            if (!taken.isEmpty() && (bytes > maxBytes || next.sequence != null || taken.get(0).sequence != null)) {
+                break;
+            }
+            queue.remove().queue = null;
+            taken.add(next);
+        }
+        return taken;
+    }
+
+    /** False if a proof of this slice would teach nothing, as with the second copy of an acknowledgement. */
+    boolean wouldLearnFrom(SliceHeader logged) {
+        if (logged.nextSequence() > provenNextSequence) {
+            return true;
+        }
+        Flight oldest = pipeline.peek();
+        return (oldest != null && (logged.nextSequence() > oldest.header.firstSequence() || oldest.isRuledOutBy(logged)))
+                || resends.stream().anyMatch(resend -> resend.startsWithin(logged));
+    }
+
+    /** Takes a verified proof of any of this publisher ID's slices in the partition. */
+    void learn(SliceHeader logged) {
+        provenNextSequence = Math.max(provenNextSequence, logged.nextSequence());
+        provenSession = Math.max(provenSession, logged.session());
+    }
+
+    void onLogged(ToClient.Logged logged) {
+        SliceHeader header = logged.proof().header();
+        learn(header);
+        resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
+        Flight oldest = pipeline.peek();
+        if (oldest != null && oldest.isRuledOutBy(header)) {
+            onRuledOut(pipeline.remove(), logged);
+            return;
+        }
+        for (Flight flight : pipeline) {
+            if (flight.header.firstSequence() >= header.firstSequence()) {
+                if (flight.header.equals(header)) {
+                    flight.logged = logged;
+                }
+                break;
+            }
+        }
+        while ((oldest = pipeline.peek()) != null && oldest.logged != null) {
+            acknowledge(pipeline.remove(), oldest.logged);
+        }
+    }
+
+    private void acknowledge(Flight flight, ToClient.Logged logged) {
+        ownsNumbers = true;
+        nextSequence = Math.max(nextSequence, flight.header.nextSequence());
+        var tree = new MerkleTree(flight.records.hashes());
+        for (int i = 0; i < flight.messages.size(); i++) {
+            Pending message = flight.messages.get(i);
+            outcomes.acknowledge(message, new Receipt(message.record, tree.path(i), logged.proof()));
+        }
+        outbox.onLanded(flight, true);
+    }
+
+    /** P4: the same bytes get the original receipt, and other bytes the proof of what is there. */
+    private boolean settlePinned(Flight flight, ToClient.Logged holder) {
+        Pending message = flight.messages.get(0);
+        SliceProof proof = holder.proof();
+        int index = (int) (flight.header.firstSequence() - proof.header().firstSequence());
+        if (holder.recordHashes().get(index).equals(flight.records.hashes().get(0))) {
+            outcomes.acknowledge(
+                    message, new Receipt(message.record, new MerkleTree(holder.recordHashes()).path(index), proof));
+        } else {
+            outcomes.fail(
+                    message,
+                    new ClientException(
+                            Failure.SEQUENCE_CONFLICT,
+                            "Sequence number " + flight.header.firstSequence() + " already holds different bytes, at"
+                                    + " offset " + (proof.firstOffset() + index) + ". This message was not published."
+                                    + " A resend must repeat the original exactly; a new message needs a new number.",
+                            proof));
+        }
+        outbox.onLanded(flight, true);
+        return true;
+    }
+
+    private void onRuledOut(Flight flight, ToClient.Logged rival) {
+        SliceHeader header = rival.proof().header();
+        if (flight.isPinned() && flight.startsWithin(header)) {
+            settlePinned(flight, rival);
+        } else {
+            outbox.onLanded(flight, false);
+            requeue(flight);
+        }
+        if (!ownsNumbers) {
+            return;
+        }
+        var fenced = new ClientException(
+                Failure.FENCED,
+                "Another process has taken over this publisher ID, so the message was not published and this"
+                        + " publisher has stopped. Give each process that runs at the same time its own instance number.",
+                rival.proof());
+        // Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
+        abandon(header.session() > session ? fenced : Outcomes.unknown("Another process uses this publisher ID"));
+        outbox.onFatal(fenced);
+    }
+
+    private void requeue(Flight flight) {
+        for (int i = flight.messages.size() - 1; i >= 0; i--) {
+            Pending message = flight.messages.get(i);
+            if (outcomes.isWanted(message)) {
+                message.queue = queue;
+                queue.addFirst(message);
+            } else {
+                outcomes.release(message);
+            }
+        }
+    }
+
+    @Nullable
+    Flight flightAt(long firstSequence) {
+        return Stream.concat(pipeline.stream(), resends.stream())
+                .filter(flight -> flight.header.firstSequence() == firstSequence)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void markUnsent() {
+        pipeline.forEach(flight -> flight.isSent = false);
+        resends.forEach(flight -> flight.isSent = false);
+    }
+
+    /** Gives up a slice that skipped numbers, which is alone in the pipeline. */
+    void onGap(Flight flight) {
+        // It is signed, and a liar could keep it until the log gets there. A later session gets there first.
+        session++;
+        abandon(new ClientException(
+                Failure.SEQUENCE_GAP,
+                "Sequence number " + flight.header.firstSequence() + " skips numbers: the log expects "
+                        + provenNextSequence + ". The message was not published. Send the missing ones first."));
+    }
+
+    /** Fails every slice that would extend the log. */
+    private void abandon(ClientException error) {
+        for (Flight flight; (flight = pipeline.poll()) != null; ) {
+            if (flight.logged != null) {
+                acknowledge(flight, flight.logged);
+            } else {
+                fail(flight, error);
+            }
+        }
+    }
+
+    void abandonAll(ClientException error) {
+        abandon(error);
+        resends.forEach(flight -> fail(flight, error));
+        resends.clear();
+    }
+
+    private void fail(Flight flight, ClientException error) {
+        flight.messages.forEach(message -> outcomes.fail(message, error));
+        outbox.onLanded(flight, false);
+    }
+}

@@ -1,0 +1,208 @@
+package org.tallystick.client.engine;
+
+import java.util.function.LongFunction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One connection to one member, and the questions that wait for its answer. */
+final class Link implements Network.Receiver {
+    private static final long ANSWER_TIMEOUT_MICROS = 10 * Agenda.SECONDS;
+    private static final long IDLE_MICROS = 4 * Agenda.SECONDS;
+    private static final long CHECK_MICROS = Agenda.SECONDS;
+    private static final int MAX_OPEN_QUESTIONS = 64;
+
+    /** Called exactly once: with null if the link ends first. If it throws, the member is a proven liar. */
+    interface Answer {
+        void accept(@Nullable ToClient answer) throws InvalidProofException;
+    }
+
+    private record Question(long id, ToNode request, Answer answer, long askedAtMicros) {}
+
+    final int member;
+
+    /** How many more bytes the node may deliver, as far as the client has seen. */
+    long creditBytes;
+
+    private final Context context;
+    private final Route route;
+    private final Network.Connection connection;
+    private final Agenda.Alarm check;
+    private final Map<Long, Question> open = new LinkedHashMap<>(2);
+    private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
+    private final List<ToNode> unsent = new ArrayList<>();
+    private @Nullable Standing standing;
+    private long heardAtMicros;
+    private long usedAtMicros;
+    private long answeredAtMicros;
+    private boolean isClosed;
+
+    Link(Context context, Route route, int member) {
+        this.context = context;
+        this.route = route;
+        this.member = member;
+        this.check = context.agenda.alarm(this::check);
+        this.heardAtMicros = context.now();
+        this.usedAtMicros = context.now();
+        this.connection = context.network.connect(route.group, member, this);
+        check.setIn(CHECK_MICROS);
+    }
+
+    /** Null until the connection is open. */
+    @Nullable
+    Standing standing() {
+        return standing;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    long silenceMicros() {
+        return context.now() - heardAtMicros;
+    }
+
+    void send(ToNode message) {
+        usedAtMicros = context.now();
+        if (standing == null) {
+            unsent.add(message);
+        } else if (!isClosed) {
+            connection.send(message);
+        }
+    }
+
+    void ask(LongFunction<ToNode> request, Answer answer) {
+        long id = context.nextId();
+        unasked.add(new Question(id, request.apply(id), answer, context.now()));
+        if (isClosed) {
+            abandonQuestions();
+        } else {
+            askMore();
+            check.setIn(CHECK_MICROS);
+        }
+    }
+
+    private void askMore() {
+        while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
+            Question next = unasked.remove();
+            open.put(next.id, new Question(next.id, next.request, next.answer, context.now()));
+            send(next.request);
+        }
+    }
+
+    @Override
+    public void onMessage(ToClient message) {
+        if (isClosed) {
+            return;
+        }
+        heardAtMicros = context.now();
+        try {
+            if (message instanceof ToClient.StandingIs news) {
+                standing = news.standing();
+                unsent.forEach(this::send);
+                unsent.clear();
+                route.onStanding(this);
+                return;
+            }
+            InvalidProofException.check(standing != null, "it did not begin by stating its standing");
+            Question question = open.isEmpty() ? null : open.remove(idOf(message));
+            if (question == null) {
+                route.onMessage(this, message);
+            } else {
+                answeredAtMicros = context.now();
+                askMore();
+                question.answer.accept(message);
+            }
+        } catch (InvalidProofException e) {
+            onMalformed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** 0, which no question has, for a message that answers none. */
+    private static long idOf(ToClient message) {
+        if (message instanceof ToClient.Heads heads) {
+            return heads.id();
+        } else if (message instanceof ToClient.HeadProof head) {
+            return head.id();
+        } else if (message instanceof ToClient.Located located) {
+            return located.id();
+        } else if (message instanceof ToClient.Latest latest) {
+            return latest.id();
+        } else if (message instanceof ToClient.Status status) {
+            return status.id();
+        } else if (message instanceof ToClient.Pong pong) {
+            return pong.id();
+        }
+        return message instanceof ToClient.Failed failed ? failed.id() : 0;
+    }
+
+    @Override
+    public void onMalformed(String problem) {
+        fail(Reason.LYING, problem);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        fail(Reason.DOWN, reason);
+    }
+
+    void fail(Reason reason, String detail) {
+        if (!isClosed) {
+            close();
+            route.onFailed(this, reason, detail);
+        }
+    }
+
+    void close() {
+        if (!isClosed) {
+            isClosed = true;
+            check.cancel();
+            connection.close();
+            abandonQuestions();
+        }
+    }
+
+    private void abandonQuestions() {
+        unasked.addAll(open.values());
+        open.clear();
+        for (Question question; (question = unasked.poll()) != null; ) {
+            Answer answer = question.answer;
+            context.agenda.later(() -> {
+                try {
+                    answer.accept(null);
+                } catch (InvalidProofException e) {
+                    throw new IllegalStateException("No answer is no lie", e);
+                }
+            });
+        }
+    }
+
+    /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
+    private void check() {
+        if (standing == null && silenceMicros() > ANSWER_TIMEOUT_MICROS) {
+            fail(Reason.FROZEN, "it did not answer the connection");
+        } else if (!open.isEmpty() && longestWaitMicros() > ANSWER_TIMEOUT_MICROS) {
+            fail(Reason.SLOW, "it left a question unanswered");
+        } else if (!route.uses(this) && standing != null && open.isEmpty() && idleMicros() > IDLE_MICROS) {
+            close();
+        } else if (!route.uses(this) || !open.isEmpty()) {
+            check.setIn(CHECK_MICROS);
+        }
+    }
+
+    private long longestWaitMicros() {
+        return context.now() - open.values().iterator().next().askedAtMicros;
+    }
+
+    private long idleMicros() {
+        return context.now() - Math.max(usedAtMicros, answeredAtMicros);
+    }
+}

@@ -1,0 +1,193 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Finds a route a better member, and later leads it home. If the group has a quorum, one of any f+1 members is well, so
+ * the first few tries come quickly. After that the trouble is everywhere, and the search slows down.
+ */
+final class MemberSearch {
+    private static final long SPREAD_MICROS = 30 * Agenda.MILLIS;
+    private static final long CONNECT_PATIENCE_MICROS = 800 * Agenda.MILLIS;
+    private static final long FIRST_BACKOFF_MICROS = 100 * Agenda.MILLIS;
+    private static final long MAX_BACKOFF_UNCONNECTED_MICROS = Agenda.SECONDS;
+    private static final long FIRST_BACKOFF_CONNECTED_MICROS = 2 * Agenda.SECONDS;
+    private static final long MAX_BACKOFF_CONNECTED_MICROS = 8 * Agenda.SECONDS;
+    private static final long CALM_MICROS = 15 * Agenda.SECONDS;
+
+    private final Context context;
+    private final Route route;
+    private final Agenda.Alarm nextTry;
+    private final Patience connectPatience;
+
+    /** Connections that have not answered yet, oldest first. A slow one may still win. */
+    private final List<Link> trying = new ArrayList<>();
+
+    private final BitSet triedThisRound = new BitSet();
+    private int tries;
+    private long triedAtMicros;
+    private long backoffMicros;
+    private @Nullable Link wayHome;
+
+    MemberSearch(Context context, Route route) {
+        this.context = context;
+        this.route = route;
+        this.nextTry = context.agenda.alarm(this::proceed);
+        this.connectPatience = new Patience(context.agenda, CONNECT_PATIENCE_MICROS);
+    }
+
+    /** Takes the next step, if one is needed and due. */
+    void proceed() {
+        trying.removeIf(Link::isClosed);
+        if (!route.isUnsatisfied() || !route.isWaitedOn() || adoptSideLink()) {
+            return;
+        }
+        if (context.now() - triedAtMicros > CALM_MICROS) {
+            tries = 0;
+        }
+        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectPatience.micros());
+        if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
+            nextTry.setIn(triedAtMicros + waitMicros - context.now());
+            return;
+        }
+        if (trying.size() > context.maxFaulty()) {
+            // Each ends by itself, with an answer or a timeout.
+            return;
+        }
+        if (!trying.isEmpty()) {
+            connectPatience.ranOut();
+        }
+        tryNext();
+    }
+
+    private boolean adoptSideLink() {
+        for (int member : route.reputations.ranked()) {
+            Link link = route.existingLink(member);
+            if (link != null
+                    && route.reputations.isClean(member)
+                    && link.standing() == Standing.CURRENT
+                    && route.wouldPrefer(link)) {
+                adopt(link);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void tryNext() {
+        Optional<Integer> member = nextCandidate();
+        if (member.isEmpty()) {
+            triedThisRound.clear();
+            member = nextCandidate();
+        }
+        tries++;
+        triedAtMicros = context.now();
+        backoffMicros = context.jittered(nextBackoffMicros());
+        nextTry.setIn(backoffMicros);
+        if (member.isPresent()) {
+            triedThisRound.set(member.get());
+            Link link = route.linkTo(member.get());
+            trying.add(link);
+            if (link.standing() != null) {
+                onAnswer(link);
+            }
+        }
+    }
+
+    private Optional<Integer> nextCandidate() {
+        return route.reputations.ranked().stream()
+                .filter(member -> !triedThisRound.get(member) && isCandidate(member))
+                .findFirst();
+    }
+
+    private boolean isCandidate(int member) {
+        Link link = route.existingLink(member);
+        if (link != null && (route.uses(link) || trying.contains(link))) {
+            return false;
+        }
+        if (route.servesReaders()) {
+            return route.reputations.servesReaders(member);
+        }
+        // Even a liar cannot forge, so with nobody else to read from it is better than nothing.
+        return !route.reputations.isLiar(member) || route.current() == null;
+    }
+
+    private long nextBackoffMicros() {
+        boolean isConnected = route.current() != null;
+        int slowTries = Math.min(tries - context.maxFaulty() - (isConnected ? 0 : 1), 8);
+        if (slowTries <= 0) {
+            return SPREAD_MICROS;
+        }
+        return isConnected
+                ? Math.min(FIRST_BACKOFF_CONNECTED_MICROS << (slowTries - 1), MAX_BACKOFF_CONNECTED_MICROS)
+                : Math.min(FIRST_BACKOFF_MICROS << (slowTries - 1), MAX_BACKOFF_UNCONNECTED_MICROS);
+    }
+
+    boolean isTrying(Link link) {
+        return trying.contains(link);
+    }
+
+    /** A link other than the one in use has stated its standing. */
+    void onAnswer(Link link) {
+        boolean wasTried = trying.remove(link);
+        boolean isWayHome = link.equals(wayHome);
+        if (isWayHome) {
+            wayHome = null;
+        }
+        if ((wasTried && route.wouldPrefer(link)) || (isWayHome && link.standing() == Standing.CURRENT)) {
+            adopt(link);
+            return;
+        }
+        if (wasTried || isWayHome) {
+            if (link.standing() != Standing.CURRENT) {
+                route.blameForStanding(link, false);
+            }
+            link.close();
+        }
+        proceed();
+    }
+
+    void onGone(Link link) {
+        trying.remove(link);
+        if (route.current() == null) {
+            backoffMicros = Math.min(backoffMicros, context.jittered(nextBackoffMicros()));
+        }
+        nextTry.setIn(context.random.nextLong(SPREAD_MICROS));
+    }
+
+    private void adopt(Link link) {
+        trying.remove(link);
+        if (link.standing() == Standing.CURRENT) {
+            for (Link loser : trying) {
+                if (loser.member == context.home && !loser.isClosed()) {
+                    route.blame(loser.member, Reason.FROZEN, "it did not answer the connection in time", false);
+                }
+                loser.close();
+            }
+            trying.clear();
+            triedThisRound.clear();
+        }
+        route.adopt(link);
+    }
+
+    /** Called now and then while there is work. The member in use stays in use until home has answered. */
+    void considerGoingHome() {
+        Link current = route.current();
+        boolean isOnTheWay = wayHome != null && !wayHome.isClosed();
+        if (current == null || current.member == context.home || isOnTheWay) {
+            return;
+        }
+        if (!route.isUnsatisfied() && route.reputations.isClean(context.home)) {
+            wayHome = route.linkTo(context.home);
+            if (wayHome.standing() != null) {
+                onAnswer(wayHome);
+            }
+        }
+    }
+}

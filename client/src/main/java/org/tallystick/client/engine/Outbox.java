@@ -1,0 +1,309 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One publisher's traffic to one group: it cuts and signs requests, and sends them until there is proof. */
+final class Outbox implements Traffic {
+    /** What a node holds for one publisher before it says that it is busy. */
+    private static final int MAX_IN_FLIGHT_BYTES = 4 * Limits.MIB;
+
+    private static final int MAX_REQUEST_BYTES = Limits.MIB;
+
+    /** While earlier requests are out, a new one waits this long after the last, so that it shares more. */
+    private static final long PACE_MICROS = Agenda.MILLIS;
+
+    private static final long FIRST_HOLD_MICROS = 10 * Agenda.MILLIS;
+    private static final long MAX_HOLD_MICROS = 500 * Agenda.MILLIS;
+
+    final PublisherId publisher;
+
+    private final Context context;
+    private final Route route;
+    private final Outcomes outcomes;
+    private final Consumer<ClientException> onFatal;
+    private final long session;
+    private final Map<Integer, Lane> lanes = new HashMap<>(4);
+
+    /** Lanes that may have a slice to cut, in the order of their turns. */
+    private final Set<Lane> ready = new LinkedHashSet<>(2);
+
+    /** Oldest first, which is also each lane's order. */
+    private final Set<Flight> flights = new LinkedHashSet<>(2);
+
+    private final Agenda.Chore pump;
+    private final Agenda.Alarm pumpLater;
+    private final Lateness lateness;
+    private @Nullable Link link;
+    private int inFlightBytes;
+    private boolean hasUnsent;
+    private long signedAtMicros;
+    private long heldUntilMicros = Long.MIN_VALUE;
+    private long holdMicros = FIRST_HOLD_MICROS;
+
+    Outbox(
+            Context context,
+            Route route,
+            PublisherId publisher,
+            long session,
+            Outcomes outcomes,
+            Consumer<ClientException> onFatal) {
+        this.context = context;
+        this.route = route;
+        this.publisher = publisher;
+        this.session = session;
+        this.outcomes = outcomes;
+        this.onFatal = onFatal;
+        this.pump = context.agenda.chore(this::pump);
+        this.pumpLater = context.agenda.alarm(this::pump);
+        this.lateness = new Lateness(context, route, this, flights, this::sendAllAgain);
+        route.add(this);
+    }
+
+    Lane lane(int partition) {
+        return lanes.computeIfAbsent(partition, ignored -> new Lane(this, outcomes, partition, session));
+    }
+
+    void add(int partition, Pending message) {
+        Lane lane = lane(partition);
+        message.joinQueue(lane.queue);
+        ready.add(lane);
+        pump.request();
+    }
+
+    /** Slices are cut only when they can be sent, so a message that times out before that is known not to be published. */
+    private void pump() {
+        if (!isWaiting()) {
+            return;
+        }
+        route.wake();
+        Link writer = route.writer();
+        if (!Objects.equals(writer, link)) {
+            link = writer;
+            heldUntilMicros = Long.MIN_VALUE;
+            lateness.restart();
+            sendAllAgain();
+        }
+        if (writer == null) {
+            return;
+        }
+        long dueMicros = Math.max(heldUntilMicros, flights.isEmpty() ? context.now() : signedAtMicros + PACE_MICROS);
+        if (context.now() < dueMicros) {
+            pumpLater.setIn(dueMicros - context.now());
+            return;
+        }
+        if (hasUnsent) {
+            hasUnsent = false;
+            transmit(writer, flights.stream().filter(flight -> !flight.isSent).toList());
+        }
+        List<Flight> fresh = cut();
+        if (!fresh.isEmpty()) {
+            sign(fresh);
+            transmit(writer, fresh);
+            lateness.watch();
+        }
+    }
+
+    private List<Flight> cut() {
+        var fresh = new ArrayList<Flight>(1);
+        while (!ready.isEmpty()) {
+            Lane lane = ready.iterator().next();
+            int neededBytes = lane.nextCostBytes();
+            if (neededBytes > MAX_IN_FLIGHT_BYTES - inFlightBytes) {
+                break;
+            }
+            ready.remove(lane);
+            if (neededBytes > 0) {
+                Flight flight = lane.cut(MAX_IN_FLIGHT_BYTES - inFlightBytes);
+                flight.waitingSinceMicros = context.now();
+                inFlightBytes += flight.costBytes();
+                flights.add(flight);
+                fresh.add(flight);
+                if (!lane.queue.isEmpty()) {
+                    ready.add(lane);
+                }
+            }
+        }
+        return fresh;
+    }
+
+    private void sign(List<Flight> fresh) {
+        var headers = new ArrayList<SliceHeader>(fresh.size());
+        fresh.forEach(flight -> headers.add(flight.header));
+        Identity identity = context.identity;
+        List<Authorship> shares =
+                Authorship.sign(context.roster.exchange(), identity.keys().signing(), headers);
+        List<TagKey> tagKeys = context.tagKeys(route.group);
+        for (int i = 0; i < fresh.size(); i++) {
+            Flight flight = fresh.get(i);
+            var slice = new Slice(flight.header, shares.get(i), flight.records);
+            flight.submission = new Submission(slice, Admission.of(identity.credential(), tagKeys, slice));
+        }
+        signedAtMicros = context.now();
+    }
+
+    private static void transmit(Link to, List<Flight> toSend) {
+        var request = new ArrayList<Submission>(toSend.size());
+        int bytes = 0;
+        for (Flight flight : toSend) {
+            flight.isSent = true;
+            if (flight.logged != null) {
+                continue;
+            }
+            request.add(Objects.requireNonNull(flight.submission));
+            bytes += flight.costBytes();
+            if (bytes >= MAX_REQUEST_BYTES) {
+                to.send(new ToNode.Publish(request));
+                request = new ArrayList<>();
+                bytes = 0;
+            }
+        }
+        if (!request.isEmpty()) {
+            to.send(new ToNode.Publish(request));
+        }
+    }
+
+    private void sendAllAgain() {
+        flights.forEach(flight -> flight.isSent = false);
+        hasUnsent = !flights.isEmpty();
+        pump.request();
+    }
+
+    @Override
+    public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (message instanceof ToClient.Logged logged) {
+            SliceHeader header = logged.proof().header();
+            Lane lane = lanes.get(header.partition());
+            if (lane != null && header.publisher().equals(publisher) && lane.wouldLearnFrom(header)) {
+                context.verifier.verify(logged.proof());
+                lane.onLogged(logged);
+            }
+        } else if (message instanceof ToClient.Refused refused
+                && refused.publisher().equals(publisher)) {
+            Lane lane = lanes.get(refused.partition());
+            Flight flight = lane == null ? null : lane.flightAt(refused.firstSequence());
+            if (flight != null) {
+                onRefused(from, flight, refused.reason());
+            }
+        }
+    }
+
+    /** A refusal is one member's word. It ends a slice only if f+1 give it, and it never renumbers one. */
+    private void onRefused(Link from, Flight flight, Refusal reason) {
+        if (reason == Refusal.NOT_AUTHENTIC || (reason == Refusal.SEQUENCE_GAP && flight.maySkip)) {
+            if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
+                believe(flight, reason);
+                return;
+            }
+            if (route.uses(from) && flight.isSent) {
+                askTheOthers(from, flight);
+            }
+            holdMicros = MAX_HOLD_MICROS;
+        }
+        if (route.uses(from) && flight.isSent) {
+            flight.lane.markUnsent();
+            hasUnsent = true;
+            if (context.now() >= heldUntilMicros) {
+                heldUntilMicros = context.now() + context.jittered(holdMicros);
+                holdMicros = Math.min(2 * holdMicros, MAX_HOLD_MICROS);
+            }
+            pump.request();
+        }
+    }
+
+    private void askTheOthers(Link asked, Flight flight) {
+        var request = new ToNode.Publish(List.of(Objects.requireNonNull(flight.submission)));
+        for (int member : context.members()) {
+            if (member != asked.member) {
+                route.linkTo(member).send(request);
+            }
+        }
+    }
+
+    private void believe(Flight flight, Refusal reason) {
+        heldUntilMicros = Long.MIN_VALUE;
+        holdMicros = FIRST_HOLD_MICROS;
+        if (reason == Refusal.SEQUENCE_GAP) {
+            flight.lane.onGap(flight);
+            return;
+        }
+        var error = new ClientException(
+                Failure.NOT_AUTHENTIC,
+                "The members do not accept this app's credential or signature, and this publisher has stopped."
+                        + " Check that the profile belongs to this exchange, or ask its member for a new one.");
+        abandonFlights(error);
+        onFatal.accept(error);
+    }
+
+    void onLanded(Flight flight, boolean isAcknowledged) {
+        flights.remove(flight);
+        inFlightBytes -= flight.costBytes();
+        if (isAcknowledged) {
+            holdMicros = FIRST_HOLD_MICROS;
+        }
+        lateness.onLanded(flight, isAcknowledged);
+        if (!flight.lane.queue.isEmpty()) {
+            ready.add(flight.lane);
+        }
+        if (!ready.isEmpty()) {
+            pump.request();
+        }
+    }
+
+    void onFatal(ClientException error) {
+        onFatal.accept(error);
+    }
+
+    void failQueued(ClientException error) {
+        lanes.values().forEach(lane -> outcomes.failAll(lane.queue, error));
+        ready.clear();
+    }
+
+    private void abandonFlights(ClientException error) {
+        lanes.values().forEach(lane -> lane.abandonAll(error));
+    }
+
+    void close() {
+        abandonFlights(Outcomes.unknown("The publisher was closed before the acknowledgement came"));
+        route.remove(this);
+    }
+
+    @Override
+    public boolean isWaiting() {
+        if (!flights.isEmpty()) {
+            return true;
+        }
+        ready.removeIf(lane -> lane.queue.isEmpty());
+        return !ready.isEmpty();
+    }
+
+    @Override
+    public void onRouteChanged() {
+        if (route.writer() == null) {
+            // A member that lost its quorum for a moment has dropped what it held.
+            link = null;
+        }
+        pump.request();
+    }
+}

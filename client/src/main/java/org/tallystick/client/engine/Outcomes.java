@@ -1,0 +1,114 @@
+package org.tallystick.client.engine;
+
+import java.time.Duration;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+
+/** Tells the application, once, what became of each of a publisher's messages. */
+final class Outcomes {
+    private final Context context;
+    private final IntConsumer onReleased;
+    private final long timeoutMicros;
+    private final Agenda.Alarm expiry;
+
+    /** The messages that the application has not heard about, oldest first. */
+    private final Set<Pending> untold = new LinkedHashSet<>(2);
+
+    Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
+        this.context = context;
+        this.onReleased = onReleased;
+        this.timeoutMicros = deliveryTimeout == null ? 0 : Context.microsOf(deliveryTimeout);
+        this.expiry = context.agenda.alarm(this::expire);
+    }
+
+    void add(Pending message) {
+        message.acceptedAtMicros = context.now();
+        untold.add(message);
+        if (timeoutMicros > 0) {
+            expiry.setIn(timeoutMicros);
+        }
+    }
+
+    /** False once the application has been told that it timed out. */
+    boolean isWanted(Pending message) {
+        return untold.contains(message);
+    }
+
+    void acknowledge(Pending message, Receipt receipt) {
+        release(message);
+        if (untold.remove(message)) {
+            context.complete(message.receipt, receipt);
+        }
+    }
+
+    void fail(Pending message, ClientException error) {
+        release(message);
+        tell(message, error);
+    }
+
+    void failAll(Deque<Pending> queue, ClientException error) {
+        for (Pending message; (message = queue.poll()) != null; ) {
+            fail(message, error);
+        }
+    }
+
+    void release(Pending message) {
+        context.agenda.later(() -> onReleased.accept(message.costBytes()));
+    }
+
+    private void tell(Pending message, ClientException error) {
+        if (untold.remove(message)) {
+            context.fail(message.receipt, error);
+        }
+    }
+
+    CompletableFuture<Void> flush() {
+        return CompletableFuture.allOf(
+                        untold.stream().map(message -> message.receipt).toArray(CompletableFuture<?>[]::new))
+                .exceptionally(error -> null);
+    }
+
+    /**
+     * A message that is in a slice holds a sequence number, and a copy of it may be anywhere. Dropping it would leave a
+     * gap, and reusing the number would let a liar choose which message is logged. So only its future gives up.
+     */
+    private void expire() {
+        while (!untold.isEmpty()) {
+            Pending oldest = untold.iterator().next();
+            long leftMicros = oldest.acceptedAtMicros + timeoutMicros - context.now();
+            if (leftMicros > 0) {
+                expiry.setIn(leftMicros);
+                return;
+            }
+            String when = " within " + timeoutMicros / Agenda.MILLIS + " ms";
+            if (oldest.queue != null && oldest.queue.remove(oldest)) {
+                fail(
+                        oldest,
+                        new ClientException(
+                                Failure.TIMED_OUT,
+                                "The message could not be sent" + when + ", and is not published. Too few members may"
+                                        + " be reachable: check their status. It is safe to send it again."));
+            } else {
+                tell(oldest, unknown("No acknowledgement came" + when));
+            }
+        }
+    }
+
+    static ClientException unknown(String why) {
+        return new ClientException(
+                Failure.OUTCOME_UNKNOWN,
+                why + ". The message may be in the log, or may get there later, at most once. Too few members may be"
+                        + " reachable: check their status. Sending it as a new message could publish it twice.");
+    }
+
+    void close() {
+        expiry.cancel();
+    }
+}

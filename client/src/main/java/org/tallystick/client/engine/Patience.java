@@ -1,0 +1,33 @@
+package org.tallystick.client.engine;
+
+
+/**
+ * How long to bear with a member. It doubles each time it runs out, and is restored after a calm spell. So when the fault
+ * lies elsewhere, and moving does not help, the client soon stops moving.
+ */
+final class Patience {
+    private static final int MAX_DOUBLINGS = 3;
+    private static final long CALM_MICROS = 20 * Agenda.SECONDS;
+
+    private final Agenda agenda;
+    private final long baseMicros;
+    private int doublings;
+    private long ranOutAtMicros;
+
+    Patience(Agenda agenda, long baseMicros) {
+        this.agenda = agenda;
+        this.baseMicros = baseMicros;
+    }
+
+    long micros() {
+        if (agenda.now() - ranOutAtMicros > CALM_MICROS + (baseMicros << doublings)) {
+            doublings = 0;
+        }
+        return baseMicros << doublings;
+    }
+
+    void ranOut() {
+        doublings = Math.min(MAX_DOUBLINGS, doublings + 1);
+        ranOutAtMicros = agenda.now();
+    }
+}

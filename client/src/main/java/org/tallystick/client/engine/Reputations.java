@@ -1,0 +1,88 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.MemberChange.Reason;
+
+/** What the client holds against each member of a group, and until when. Only a lie is remembered for long. */
+final class Reputations {
+    private static final long OUTAGE_MICROS = 10 * Agenda.SECONDS;
+    private static final long SUSPICION_MICROS = 30 * Agenda.SECONDS;
+    private static final long LIE_MICROS = 3600 * Agenda.SECONDS;
+    private static final long FORGIVEN_AFTER_MICROS = 60 * Agenda.SECONDS;
+    private static final int MAX_DOUBLINGS = 2;
+
+    private record Mark(Reason reason, long untilMicros, int doublings) {}
+
+    private final Context context;
+    private final @Nullable Mark[] marks;
+
+    /** Home first, then an order of this client's own, so that a failed member's clients spread over the rest. */
+    private final List<Integer> preference;
+
+    Reputations(Context context) {
+        this.context = context;
+        this.marks = new Mark[context.roster.members().size()];
+        this.preference = new ArrayList<>(context.members());
+        for (int i = preference.size() - 1; i > 0; i--) {
+            Collections.swap(preference, i, context.random.nextInt(i + 1));
+        }
+        Collections.swap(preference, 0, preference.indexOf(context.home));
+    }
+
+    /** Returns false if this is no news. */
+    boolean mark(int member, Reason reason) {
+        Mark last = marks[member];
+        Reason held = heldAgainst(member);
+        if (held != null && durationOf(held) > durationOf(reason)) {
+            return false;
+        }
+        int doublings = 0;
+        if (last != null && context.now() < last.untilMicros + FORGIVEN_AFTER_MICROS) {
+            doublings = held != null ? last.doublings : Math.min(MAX_DOUBLINGS, last.doublings + 1);
+        }
+        marks[member] = new Mark(reason, context.now() + context.jittered(durationOf(reason) << doublings), doublings);
+        return held != reason;
+    }
+
+    private static long durationOf(Reason reason) {
+        return switch (reason) {
+            case DOWN, FROZEN, CATCHING_UP, CUT_OFF, RETURNING_HOME -> OUTAGE_MICROS;
+            case SLOW, STALE, CANNOT_SERVE -> SUSPICION_MICROS;
+            case LYING -> LIE_MICROS;
+        };
+    }
+
+    @Nullable
+    Reason heldAgainst(int member) {
+        Mark mark = marks[member];
+        return mark != null && context.now() < mark.untilMicros ? mark.reason : null;
+    }
+
+    boolean isClean(int member) {
+        return heldAgainst(member) == null;
+    }
+
+    boolean isLiar(int member) {
+        return heldAgainst(member) == Reason.LYING;
+    }
+
+    /** True unless the member has been seen to serve readers badly. */
+    boolean servesReaders(int member) {
+        Reason held = heldAgainst(member);
+        return held != Reason.LYING && held != Reason.STALE && held != Reason.CANNOT_SERVE;
+    }
+
+    /** The best first: the clean in order of preference, then the rest by how soon they will be. */
+    List<Integer> ranked() {
+        var ranked = new ArrayList<>(preference);
+        ranked.sort(Comparator.comparingLong(member -> {
+            Mark mark = marks[member];
+            return mark == null ? 0 : Math.max(0, mark.untilMicros - context.now());
+        }));
+        return ranked;
+    }
+}

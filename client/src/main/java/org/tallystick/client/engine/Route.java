@@ -1,0 +1,244 @@
+package org.tallystick.client.engine;
+
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+/**
+ * The way to one group: the member in use, and any side links to others.
+ *
+ * <p>A member that is only suspected stays in use until a better one has answered, and the suspicion can be withdrawn
+ * meanwhile. So when all members are equally bad, the client keeps the connection that it has.
+ */
+final class Route {
+    private record Suspicion(Object accuser, Reason reason, String detail) {}
+
+    final int group;
+    final Reputations reputations;
+
+    private final Context context;
+    private final @Nullable Link[] links;
+    private final MemberSearch search;
+    private final Liveness liveness;
+    private final Agenda.Chore announce;
+    private List<Traffic> users = List.of();
+    private @Nullable Link current;
+    private @Nullable Suspicion suspicion;
+
+    Route(Context context, int group, Reputations reputations) {
+        this.context = context;
+        this.group = group;
+        this.reputations = reputations;
+        this.links = new Link[context.roster.members().size()];
+        this.search = new MemberSearch(context, this);
+        this.liveness = new Liveness(context, this, search::considerGoingHome);
+        this.announce = context.agenda.chore(() -> users.forEach(Traffic::onRouteChanged));
+    }
+
+    void add(Traffic user) {
+        users = Stream.concat(users.stream(), Stream.of(user))
+                .toList();
+    }
+
+    void remove(Traffic user) {
+        users = users.stream().filter(other -> !other.equals(user)).toList();
+        withdraw(user);
+    }
+
+    boolean isWaitedOn() {
+        for (Traffic user : users) {
+            if (user.isWaiting()) {
+                return !context.isOffline;
+            }
+        }
+        return false;
+    }
+
+    /** Call when a user starts waiting. */
+    void wake() {
+        liveness.start();
+        if (isUnsatisfied()) {
+            search.proceed();
+        }
+    }
+
+    @Nullable
+    Link current() {
+        return current;
+    }
+
+    boolean uses(Link link) {
+        return link.equals(current);
+    }
+
+    /** The link to read from, if there is one. */
+    @Nullable
+    Link reader() {
+        return current != null && current.standing() != Standing.CATCHING_UP ? current : null;
+    }
+
+    /** The link to publish on, if there is one. */
+    @Nullable
+    Link writer() {
+        return current != null && current.standing() == Standing.CURRENT ? current : null;
+    }
+
+    /** Connects if need be. A side link closes by itself when it is left unused. */
+    Link linkTo(int member) {
+        Link link = existingLink(member);
+        if (link == null) {
+            link = new Link(context, this, member);
+            links[member] = link;
+        }
+        return link;
+    }
+
+    @Nullable
+    Link existingLink(int member) {
+        Link link = links[member];
+        return link == null || link.isClosed() ? null : link;
+    }
+
+    /** Looks for a better member. Returns false if the member is under suspicion already. */
+    boolean suspect(Object accuser, Reason reason, String detail) {
+        boolean outweighs = suspicion == null || (suspicion.reason == Reason.SLOW && reason != Reason.SLOW);
+        if (current == null || !outweighs) {
+            return false;
+        }
+        suspicion = new Suspicion(accuser, reason, detail);
+        if (context.options.homeOnly()) {
+            report(current.member, reason, detail);
+        }
+        search.proceed();
+        return true;
+    }
+
+    void withdraw(Object accuser) {
+        if (suspicion != null && suspicion.accuser.equals(accuser)) {
+            suspicion = null;
+        }
+    }
+
+    boolean isUnsatisfied() {
+        return writer() == null || suspicion != null;
+    }
+
+    /** True if the member in use can at least be read from, for all that the client knows. */
+    boolean servesReaders() {
+        return reader() != null && (suspicion == null || suspicion.reason == Reason.SLOW);
+    }
+
+    /** Whether the client would be better off with this link than it is now. */
+    boolean wouldPrefer(Link link) {
+        Standing offered = link.standing();
+        if (offered == null || uses(link)) {
+            return false;
+        }
+        if (current == null) {
+            return true;
+        }
+        return offered == Standing.CURRENT ? isUnsatisfied() : offered == Standing.CUT_OFF && !servesReaders();
+    }
+
+    void adopt(Link link) {
+        Link former = current;
+        if (former != null) {
+            if (suspicion != null) {
+                blame(former.member, suspicion.reason, suspicion.detail, true);
+            } else if (former.standing() != Standing.CURRENT) {
+                blameForStanding(former, true);
+            } else {
+                report(former.member, Reason.RETURNING_HOME, context.roster.memberName(link.member) + " is well again");
+            }
+            former.close();
+        }
+        current = link;
+        suspicion = reputations.isLiar(link.member) && !context.options.homeOnly()
+                ? new Suspicion(this, Reason.LYING, "it lied earlier, and was only a last resort")
+                : null;
+        onStanding(link);
+    }
+
+    void blameForStanding(Link link, boolean wasInUse) {
+        if (link.standing() == Standing.CUT_OFF) {
+            blame(link.member, Reason.CUT_OFF, "it cannot reach a quorum of members", wasInUse);
+        } else {
+            blame(link.member, Reason.CATCHING_UP, "it is fetching what it missed", wasInUse);
+        }
+    }
+
+    /** The application hears of each member left, and once of each that could not be had. */
+    void blame(int member, Reason reason, String detail, boolean wasInUse) {
+        if (reputations.mark(member, reason) || wasInUse) {
+            report(member, reason, detail);
+        }
+    }
+
+    private void report(int member, Reason reason, String detail) {
+        var change = new MemberChange(group, member, context.roster.memberName(member), reason, detail);
+        context.agenda.later(() -> context.options.listener().onLeft(change));
+    }
+
+    void onStanding(Link link) {
+        Standing standing = Objects.requireNonNull(link.standing());
+        if (uses(link)) {
+            context.agenda.later(() -> context.options.listener().onUsing(group, link.member, standing));
+            announce.request();
+            wake();
+        } else {
+            search.onAnswer(link);
+        }
+    }
+
+    void onMessage(Link link, ToClient message) throws InvalidProofException {
+        if (uses(link)) {
+            withdraw(liveness);
+        }
+        for (Traffic user : users) {
+            user.onMessage(link, message);
+        }
+    }
+
+    void onFailed(Link link, Reason reason, String detail) {
+        if (uses(link) || search.isTrying(link) || reason == Reason.LYING) {
+            blame(link.member, reason, detail, uses(link));
+        } else {
+            reputations.mark(link.member, reason);
+        }
+        if (reason == Reason.LYING && context.options.homeOnly()) {
+            var error = new ClientException(
+                    Failure.BAD_DATA,
+                    context.roster.memberName(link.member) + " served data that fails verification: " + detail
+                            + ". It is damaged or lying. None of that data was accepted. Read from another member.");
+            users.forEach(user -> user.onBadData(error));
+        }
+        if (uses(link)) {
+            dropCurrent();
+        }
+        search.onGone(link);
+    }
+
+    /** Closes every link, and blames nobody. */
+    void disconnect() {
+        for (Link link : links) {
+            if (link != null) {
+                link.close();
+            }
+        }
+        dropCurrent();
+    }
+
+    private void dropCurrent() {
+        current = null;
+        suspicion = null;
+        announce.request();
+    }
+}

@@ -1,0 +1,62 @@
+package org.tallystick.client.engine;
+
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
+final class Survey {
+    /** How long the rest get once one member has answered. */
+    private static final long STRAGGLER_MICROS = 2 * Agenda.SECONDS;
+
+    interface Judge {
+        /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
+        boolean accept(int member, ToClient answer) throws InvalidProofException;
+    }
+
+    private final Agenda.Alarm timeout;
+    private final IntConsumer whenDone;
+    private int answers;
+    private int outstanding;
+    private boolean isDone;
+
+    private Survey(Context context, IntConsumer whenDone) {
+        this.whenDone = count -> context.agenda.later(() -> whenDone.accept(count));
+        this.timeout = context.agenda.alarm(this::finish);
+    }
+
+    /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
+    static void run(
+            Context context, Route route, LongFunction<ToNode> question, Judge judge, int enough, IntConsumer whenDone) {
+        var survey = new Survey(context, whenDone);
+        if (context.isOffline) {
+            survey.finish();
+            return;
+        }
+        for (int member : context.members()) {
+            survey.outstanding++;
+            route.linkTo(member).ask(question, answer -> {
+                try {
+                    if (!survey.isDone && answer != null && judge.accept(member, answer)) {
+                        survey.answers++;
+                        survey.timeout.setIn(STRAGGLER_MICROS);
+                    }
+                } finally {
+                    if (--survey.outstanding == 0 || survey.answers >= enough) {
+                        survey.finish();
+                    }
+                }
+            });
+        }
+    }
+
+    private void finish() {
+        if (!isDone) {
+            isDone = true;
+            timeout.cancel();
+            whenDone.accept(answers);
+        }
+    }
+}
