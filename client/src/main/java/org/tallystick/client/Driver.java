@@ -36,7 +36,10 @@ final class Driver {
     Driver(Transport transport, Identity identity, ClientOptions options) {
         this.loop = transport.nextLoop();
         this.engine = new ClientEngine(
-                identity, options, new TlsNetwork(transport, loop, identity, this), new SplittableRandom(SEEDS.nextLong()));
+                identity,
+                options,
+                new TlsNetwork(transport, loop, identity, this),
+                new SplittableRandom(SEEDS.nextLong()));
     }
 
     boolean isOwnThread() {

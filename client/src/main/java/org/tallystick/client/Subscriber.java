@@ -61,7 +61,8 @@ public final class Subscriber implements AutoCloseable {
     /** Reads one partition from here, whether or not it was being read. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
         if (start instanceof Position position && !position.topicPartition().equals(partition)) {
-            throw new IllegalArgumentException("The position is in " + position.topicPartition() + ", not " + partition);
+            throw new IllegalArgumentException(
+                    "The position is in " + position.topicPartition() + ", not " + partition);
         }
         return move(partition::equals, () -> engine().seek(partition, start));
     }
@@ -78,7 +79,8 @@ public final class Subscriber implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<Void> move(Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
+    private CompletableFuture<Void> move(
+            Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
         synchronized (seeking) {
             seeking.add(partitions);
             inbox.discard(partitions);

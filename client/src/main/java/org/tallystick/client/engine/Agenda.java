@@ -39,8 +39,8 @@ final class Agenda {
         }
 
         boolean isSet() {
- return isSet;
- }
+            return isSet;
+        }
 
         void cancel() {
             if (isSet) {

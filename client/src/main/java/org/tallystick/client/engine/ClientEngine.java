@@ -1,11 +1,11 @@
 package org.tallystick.client.engine;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
@@ -84,8 +84,8 @@ public final class ClientEngine {
         for (int group = 0; group < context.roster.groups().size(); group++) {
             result = result.thenCombine(
                     statusOf(group, withViews),
-                    (earlier, more) -> Stream.concat(earlier.stream(), more.stream())
-                            .toList());
+                    (earlier, more) ->
+                            Stream.concat(earlier.stream(), more.stream()).toList());
         }
         return result;
     }

@@ -1,20 +1,20 @@
 package org.tallystick.client.engine;
 
-import java.util.ArrayList;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.tallystick.client.model.Failure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;

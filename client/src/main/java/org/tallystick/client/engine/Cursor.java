@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
@@ -15,7 +17,6 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
-import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 /** A subscriber's place in one partition, and the checks that a range must pass to move it. */
 final class Cursor {
@@ -24,7 +25,8 @@ final class Cursor {
     final Feed feed;
 
     /** Where it began, if that is known exactly. */
-    @Nullable Position origin;
+    @Nullable
+    Position origin;
 
     /** Where the application stands: after the last message that it was given. */
     Start resumeAt;
@@ -101,7 +103,7 @@ final class Cursor {
         startAt(proven);
         nextOffset = proven.nextOffset();
         origin = new Position(name, nextOffset, proven);
-resumeAt = origin;
+        resumeAt = origin;
     }
 
     /** Takes a member's word for the batch that holds the wanted offset. The first range will show if it is true. */

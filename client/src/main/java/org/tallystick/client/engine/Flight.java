@@ -1,13 +1,10 @@
 package org.tallystick.client.engine;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
 /** One slice, from being cut until the client has proof of what became of it. Its bytes never change. */
@@ -35,8 +32,9 @@ final class Flight {
     /** The proof that it is logged, kept until the slices before it have theirs. */
     ToClient.@Nullable Logged logged;
 
-    private @Nullable Set<Integer> refusers;
-    private @Nullable Refusal refusal;
+    // One bit for each member.
+    private int sayGap;
+    private int sayNotAuthentic;
 
     Flight(Lane lane, SliceHeader header, Records records, List<Pending> messages, boolean maySkip) {
         this.lane = lane;
@@ -70,16 +68,13 @@ final class Flight {
                         || (other.session() > header.session() && other.nextSequence() <= header.firstSequence()));
     }
 
-    /** Returns how many members have given this reason. A new reason starts the count again. */
-    int countRefusal(int member, Refusal reason) {
-        if (refusers == null || (refusal != reason && refusers.size() == 1)) {
-            refusers = new TreeSet<>();
-            refusal = reason;
+    /** Returns how many members have said that it skips numbers, or else that it is not authentic. */
+    int countRefusal(int member, boolean isGap) {
+        if (isGap) {
+            sayGap |= 1 << member;
+            return Integer.bitCount(sayGap);
         }
-        if (refusal != reason) {
-            return 0;
-        }
-        refusers.add(member);
-        return refusers.size();
+        sayNotAuthentic |= 1 << member;
+        return Integer.bitCount(sayNotAuthentic);
     }
 }

@@ -135,12 +135,11 @@ final class GovernanceReader implements Traffic {
     }
 
     private boolean settle(Wait wait, boolean isCaughtUp) {
-        boolean isAssured =
-                switch (wait.assurance) {
-                    case ONE_MEMBER -> true;
-                    case BEST_EFFORT -> wait.isSurveyed;
-                    case QUORUM -> wait.isConfirmed;
-                };
+        boolean isAssured = switch (wait.assurance) {
+            case ONE_MEMBER -> true;
+            case BEST_EFFORT -> wait.isSurveyed;
+            case QUORUM -> wait.isConfirmed;
+        };
         if (wait.goal.test(catalog) || (isCaughtUp && isAssured)) {
             Catalog seen = catalog;
             context.agenda.later(() -> wait.outcome.accept(seen, wait.isConfirmed));

@@ -1,10 +1,10 @@
 package org.tallystick.client.engine;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -44,6 +44,7 @@ final class Lane {
     private long nextSequence;
     private long provenNextSequence;
     private long provenSession;
+    private int renumberings;
 
     Lane(Outbox outbox, Outcomes outcomes, int partition, long session) {
         this.outbox = outbox;
@@ -114,7 +115,8 @@ final class Lane {
             return true;
         }
         Flight oldest = pipeline.peek();
-        return (oldest != null && (logged.nextSequence() > oldest.header.firstSequence() || oldest.isRuledOutBy(logged)))
+        return (oldest != null
+                        && (logged.nextSequence() > oldest.header.firstSequence() || oldest.isRuledOutBy(logged)))
                 || resends.stream().anyMatch(resend -> resend.startsWithin(logged));
     }
 
@@ -184,8 +186,9 @@ final class Lane {
         if (flight.isPinned() && flight.startsWithin(header)) {
             settlePinned(flight, rival);
         } else {
-            outbox.onLanded(flight, false);
             requeue(flight);
+            outbox.onLanded(flight, false);
+            outbox.onRenumbered(++renumberings);
         }
         if (!ownsNumbers) {
             return;

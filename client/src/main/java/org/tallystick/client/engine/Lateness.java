@@ -18,6 +18,7 @@ final class Lateness {
     private static final int SLUGGISH_DIVISOR = 4;
 
     private static final int SLUGGISH_SLICES = 16;
+    private static final int RENUMBERINGS_TOLERATED = 8;
 
     private final Context context;
     private final Route route;
@@ -28,6 +29,7 @@ final class Lateness {
     private final Patience patience;
     private long newestAcknowledgedMicros = Long.MIN_VALUE;
     private long resentAtMicros = Long.MIN_VALUE;
+    private long accusedAtMicros;
     private int sluggishSlices;
     private long sluggishSinceMicros;
 
@@ -63,12 +65,16 @@ final class Lateness {
             } else if (sluggishSlices++ == 0) {
                 sluggishSinceMicros = context.now();
             }
-        } else {
-            // A liar could reveal an earlier process's slices one at a time, so renumbering is not progress.
-            return;
+            if (flights.isEmpty() && !isSluggish()) {
+                route.withdraw(accuser);
+            }
         }
-        if (flights.isEmpty() && !isSluggish()) {
-            route.withdraw(accuser);
+    }
+
+    /** A member can stall a restarted publisher by revealing the earlier process's slices one at a time. */
+    void onRenumbered(int times) {
+        if (times % RENUMBERINGS_TOLERATED == 0) {
+            accuse("it does not show the publisher's latest sequence number");
         }
     }
 
@@ -89,7 +95,7 @@ final class Lateness {
             accuse("a publish has waited " + waitedMicros / Agenda.MILLIS + " ms for its acknowledgement");
         } else if (isSluggish()) {
             accuse("its last " + sluggishSlices + " acknowledgements were all slow");
-        } else if (waitedMicros < PATIENCE_MICROS) {
+        } else if (waitedMicros < PATIENCE_MICROS && newestAcknowledgedMicros >= accusedAtMicros) {
             route.withdraw(accuser);
         }
         // In case only the acknowledgement was lost, or there is nowhere better to go.
@@ -101,6 +107,7 @@ final class Lateness {
 
     private void accuse(String detail) {
         if (route.suspect(accuser, Reason.SLOW, detail)) {
+            accusedAtMicros = context.now();
             patience.ranOut();
         }
     }

@@ -1,11 +1,11 @@
 package org.tallystick.client.engine;
 
-import java.util.function.LongFunction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.proof.InvalidProofException;

@@ -56,6 +56,7 @@ final class Outbox implements Traffic {
     private final Agenda.Alarm pumpLater;
     private final Lateness lateness;
     private @Nullable Link link;
+    private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
     private boolean hasUnsent;
     private long signedAtMicros;
@@ -94,6 +95,9 @@ final class Outbox implements Traffic {
 
     /** Slices are cut only when they can be sent, so a message that times out before that is known not to be published. */
     private void pump() {
+        if (stoppedBy != null) {
+            failQueued(stoppedBy);
+        }
         if (!isWaiting()) {
             return;
         }
@@ -212,7 +216,7 @@ final class Outbox implements Traffic {
     /** A refusal is one member's word. It ends a slice only if f+1 give it, and it never renumbers one. */
     private void onRefused(Link from, Flight flight, Refusal reason) {
         if (reason == Refusal.NOT_AUTHENTIC || (reason == Refusal.SEQUENCE_GAP && flight.maySkip)) {
-            if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
+            if (flight.countRefusal(from.member, reason == Refusal.SEQUENCE_GAP) > context.maxFaulty()) {
                 believe(flight, reason);
                 return;
             }
@@ -271,11 +275,16 @@ final class Outbox implements Traffic {
         }
     }
 
+    void onRenumbered(int times) {
+        lateness.onRenumbered(times);
+    }
+
     void onFatal(ClientException error) {
         onFatal.accept(error);
     }
 
     void failQueued(ClientException error) {
+        stoppedBy = error;
         lanes.values().forEach(lane -> outcomes.failAll(lane.queue, error));
         ready.clear();
     }

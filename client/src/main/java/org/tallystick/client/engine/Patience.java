@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-
 /**
  * How long to bear with a member. It doubles each time it runs out, and is restored after a calm spell. So when the fault
  * lies elsewhere, and moving does not help, the client soon stops moving.

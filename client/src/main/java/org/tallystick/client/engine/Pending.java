@@ -28,7 +28,12 @@ public final class Pending {
     @Nullable
     Deque<Pending> queue;
 
-    Pending(String topic, @Nullable Integer partition, @Nullable Integer keyHash, @Nullable Long sequence, byte[] record) {
+    Pending(
+            String topic,
+            @Nullable Integer partition,
+            @Nullable Integer keyHash,
+            @Nullable Long sequence,
+            byte[] record) {
         this.topic = topic;
         this.partition = partition;
         this.keyHash = keyHash;

@@ -1,13 +1,13 @@
 package org.tallystick.client.engine;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -44,8 +44,7 @@ final class Route {
     }
 
     void add(Traffic user) {
-        users = Stream.concat(users.stream(), Stream.of(user))
-                .toList();
+        users = Stream.concat(users.stream(), Stream.of(user)).toList();
     }
 
     void remove(Traffic user) {

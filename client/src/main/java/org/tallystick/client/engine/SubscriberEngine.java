@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,10 @@ public final class SubscriberEngine {
     private static final long RESURVEY_MICROS = Agenda.SECONDS;
 
     /** A message, or the error that follows the partition's last one. */
-    private record Item(Cursor cursor, @Nullable Message message, @Nullable ClientException error) {}
+    private record Item(
+            Cursor cursor,
+            @Nullable Message message,
+            @Nullable ClientException error) {}
 
     private final Context context;
     private final Routes routes;
@@ -71,7 +73,8 @@ public final class SubscriberEngine {
     /** Reads one partition from here, whether or not it was being read. Nothing from before reaches the handler. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
         if (start instanceof Position position && !position.topicPartition().equals(partition)) {
-            throw new IllegalArgumentException("The position is in " + position.topicPartition() + ", not " + partition);
+            throw new IllegalArgumentException(
+                    "The position is in " + position.topicPartition() + ", not " + partition);
         }
         return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
     }
@@ -178,7 +181,10 @@ public final class SubscriberEngine {
 
     /** Where each partition that was sought to a position, or to its end, began. */
     public List<Position> starts() {
-        return cursors.values().stream().map(cursor -> cursor.origin).filter(Objects::nonNull).toList();
+        return cursors.values().stream()
+                .map(cursor -> cursor.origin)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public void unsubscribe(TopicPartition partition) {

@@ -29,7 +29,12 @@ final class Survey {
 
     /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
     static void run(
-            Context context, Route route, LongFunction<ToNode> question, Judge judge, int enough, IntConsumer whenDone) {
+            Context context,
+            Route route,
+            LongFunction<ToNode> question,
+            Judge judge,
+            int enough,
+            IntConsumer whenDone) {
         var survey = new Survey(context, whenDone);
         if (context.isOffline) {
             survey.finish();
