@@ -9,6 +9,8 @@
     </encoder>
   </appender>
   <logger name="org.tallystick.node" level="${tallystick.log:-INFO}"/>
+  <!-- It warns each time that it closes a connection whose other end has stopped reading. -->
+  <logger name="io.netty.handler.ssl.SslHandler" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
