@@ -1,0 +1,109 @@
+package org.tallystick.adversary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange.Reason;
+
+/** On real processes, two of seven members tell each lie. It must be felt, and must do no harm. */
+class LiarsTest {
+    private static final List<Integer> LIARS = List.of(1, 6);
+
+    private Stage stage;
+    private Stage.App desk;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        stage = new Stage(ExchangePlan.of(folder, 7));
+        desk = stage.app(0);
+        desk.publishRound();
+    }
+
+    @AfterEach
+    void theHonestMembersAgreeOnAllThatWasAcknowledged() throws Exception {
+        try {
+            desk.publishRound();
+            stage.assertSameLogAt(0, 2, 3, 4, 5);
+        } finally {
+            stage.close();
+        }
+    }
+
+    @Test
+    void equivocationForksNothingWhileSpamStopsNothing() throws Exception {
+        try (ActiveFault lie = stage.exchange.begin(Fault.EQUIVOCATE, LIARS, 0)) {
+            // Long enough for the truth and its rival each to have had the larger audience.
+            Instant until = Instant.now().plusSeconds(5);
+            desk.publishUntil(() -> lie.fired() > 100 && Instant.now().isAfter(until));
+        }
+        try (ActiveFault lie = stage.exchange.begin(Fault.SPAM, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 20_000);
+        }
+    }
+
+    @Test
+    void aDraggingLeaderIsReplacedThoughItsHeartbeatsAreHealthy() throws Exception {
+        long changesBefore = stage.status(0).leaderChanges();
+        try (ActiveFault lie = stage.exchange.begin(Fault.DRAG, List.of(1), 5_000)) {
+            desk.publishUntil(() -> lie.fired() > 0 && stage.status(0).leaderChanges() > changesBefore);
+            stage.exchange
+                    .local()
+                    .await(
+                            0,
+                            "aware that all are alive",
+                            status -> !status.alive().contains(false));
+        }
+    }
+
+    @Test
+    void aCensorIgnoresOnlyTheNextMembersAppsAndCannotKeepThemOut() throws Exception {
+        try (ActiveFault lie = stage.exchange.begin(Fault.CENSOR, 1)) {
+            stage.app(3).publishRound();
+            assertThat(lie.fired()).isZero();
+
+            stage.app(2).publishUntil(() -> lie.fired() > 0);
+
+            var guestOfTheCensor = stage.app(2, ClientOptions.DEFAULT.withHome(1));
+            guestOfTheCensor.publishUntil(() -> guestOfTheCensor.hasLeft(1, Reason.SLOW));
+        }
+    }
+
+    @Test
+    void clientsCatchAStaleHomeAndATamperingOne() throws Exception {
+        var reader = stage.app(1).subscribe();
+        reader.awaitAll();
+        try (ActiveFault lie = stage.exchange.begin(Fault.STALE, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 0);
+            reader.awaitAll();
+            assertThat(reader.hasLeft(1, Reason.STALE)).isTrue();
+        }
+
+        var nextReader = stage.app(6).subscribe();
+        var writer = stage.app(1);
+        writer.publishRound();
+        try (ActiveFault lie = stage.exchange.begin(Fault.TAMPER, LIARS, 0)) {
+            writer.publishUntil(() -> writer.hasLeft(1, Reason.LYING) && nextReader.hasLeft(6, Reason.LYING));
+            nextReader.awaitAll();
+            assertThat(lie.fired()).isPositive();
+        }
+    }
+
+    @Test
+    void aMemberCatchesUpAlthoughTwoOfItsSourcesTamper() throws Exception {
+        try (ActiveFault lie = stage.exchange.begin(Fault.TAMPER, LIARS, 0)) {
+            // It picks its sources itself. No client is at a liar, so what fires is a lie to a peer.
+            for (int attempt = 0; attempt < 10 && lie.fired() == 0; attempt++) {
+                stage.exchange.begin(Fault.WIPE, 3).end();
+                stage.exchange.awaitCurrent();
+            }
+            assertThat(lie.fired()).isPositive();
+        }
+    }
+}
