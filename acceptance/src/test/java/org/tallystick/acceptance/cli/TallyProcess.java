@@ -1,0 +1,150 @@
+package org.tallystick.acceptance.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One run of a command, normally {@code ./tally}, as a user would start it. Closing it kills it. */
+final class TallyProcess implements AutoCloseable {
+    static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+    record Result(int exitCode, String out, String err) {
+        Result succeeded() {
+            assertThat(exitCode).as("%s", this).isZero();
+            return this;
+        }
+
+        /** A failure must be explained in words, and never by a stack trace. */
+        Result failedSaying(String... phrases) {
+            assertThat(exitCode).as("%s", this).isNotZero();
+            assertThat(out + err).contains(phrases).doesNotContain("\tat ", "Exception");
+            return this;
+        }
+
+        List<String> lines() {
+            return out.lines().toList();
+        }
+    }
+
+    private final Process process;
+    private final Path out;
+    private final Path err;
+
+    private TallyProcess(Path folder, Map<String, String> environment, List<String> command) throws IOException {
+        out = Files.createTempFile(folder, "command-", ".out");
+        err = Files.createTempFile(folder, "command-", ".err");
+        var builder = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile());
+        builder.environment().remove("TALLY_PROFILE");
+        builder.environment().putAll(environment);
+        process = builder.start();
+    }
+
+    /** Starts {@code ./tally} in the folder, with arguments that are parted by spaces. */
+    static TallyProcess tally(Path folder, Map<String, String> environment, String arguments) {
+        var command = new ArrayList<>(List.of(ROOT.resolve("tally").toString()));
+        command.addAll(List.of(arguments.split(" ")));
+        return start(folder, environment, command);
+    }
+
+    static TallyProcess start(Path folder, Map<String, String> environment, List<String> command) {
+        try {
+            return new TallyProcess(folder, environment, command);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Writes to its stdin, and leaves that open. */
+    TallyProcess type(String input) {
+        try {
+            process.getOutputStream().write(input.getBytes(StandardCharsets.UTF_8));
+            process.getOutputStream().flush();
+        } catch (IOException e) {
+            // It has stopped reading, and its result will say why.
+        }
+        return this;
+    }
+
+    TallyProcess awaitOutput(String text) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            boolean wasAlive = process.isAlive();
+            String output = read(out) + read(err);
+            if (output.contains(text)) {
+                return this;
+            }
+            assertThat(wasAlive && System.nanoTime() - deadline < 0)
+                    .as("waiting for '%s' in: %s", text, output)
+                    .isTrue();
+            process.onExit()
+                    .completeOnTimeout(process, 50, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    /** Ends its input, and waits for it to exit. */
+    Result finish() {
+        try {
+            process.getOutputStream().close();
+        } catch (IOException e) {
+            // As in type().
+        }
+        return awaitExit();
+    }
+
+    Result awaitExit() {
+        process.onExit()
+                .completeOnTimeout(process, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+        boolean isStuck = process.isAlive();
+        close();
+        assertThat(isStuck)
+                .as("still running after: %s%s", read(out), read(err))
+                .isFalse();
+        return new Result(process.exitValue(), read(out), read(err));
+    }
+
+    /** SIGTERM. */
+    Result stop() {
+        process.toHandle().destroy();
+        return awaitExit();
+    }
+
+    /** The node processes that it has started. */
+    List<ProcessHandle> nodes() {
+        return process.descendants()
+                .filter(child -> child.info().command().orElse("").endsWith("java"))
+                .sorted()
+                .toList();
+    }
+
+    String errorOutput() {
+        return read(err);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private static String read(Path file) {
+        try {
+            return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
