@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.io.BufferedOutputStream;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -93,7 +95,7 @@ final class SubscribeCommand implements Callable<Integer> {
     private void print(Subscriber subscriber) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
-        boolean isTerminal = System.console() != null && System.console().isTerminal();
+        boolean isTerminal = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
         long printed = 0;
         while (printed < max) {
             List<Message> messages = subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);

@@ -22,8 +22,9 @@ class ScriptTest {
 
     private Path oldJdk() throws IOException {
         Path jdk = folder.resolve("jdk-17");
-        Path javac = Files.createFile(Files.createDirectories(jdk.resolve("bin")).resolve("javac"));
-assertThat(javac.toFile().setExecutable(true)).isTrue();
+        Path javac =
+                Files.createFile(Files.createDirectories(jdk.resolve("bin")).resolve("javac"));
+        assertThat(javac.toFile().setExecutable(true)).isTrue();
         Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"17.0.12\"\n");
         return jdk;
     }
@@ -54,7 +55,7 @@ assertThat(javac.toFile().setExecutable(true)).isTrue();
                         .succeeded()
                         .out())
                 .contains("demo", "publish", "bench");
-Files.delete(link);
+        Files.delete(link);
     }
 
     @Test
