@@ -1,0 +1,90 @@
+package org.tallystick.acceptance.promises;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.Fault;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** P5: without a quorum nothing is acknowledged, and what was committed stays readable. */
+class QuorumTest {
+    private static final Duration REFUSAL_WATCH = Duration.ofSeconds(3);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void twoDownWorksAndThreeDownRefusesWhileReadsGoOn() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            var partitions = trial.createTopic("releases", 14);
+            var patient = trial.publisherAt(6);
+            var hasty = trial.publisher(trial.newApp(5), ClientOptions.DEFAULT, PublisherOptions.DEFAULT.withDeliveryTimeout(REFUSAL_WATCH));
+            Trial.Episode twoDown;
+            try (var load = Load.start(trial, partitions)) {
+                load.awaitProgress();
+                twoDown = trial.begin(Fault.CRASH, 0, 1);
+                load.awaitProgress();
+            }
+            trial.awaitAnswers();
+            var committed = trial.acknowledgedEnds();
+            IntStream.rangeClosed(2, 6).forEach(member -> readAlone(trial, member, partitions, committed));
+
+            trial.during(trial.begin(Fault.CRASH, 2), () -> {
+                var waiting = patient.sendToEach(partitions);
+                var timedOut = hasty.send(partitions.getFirst());
+                trial.recorder.abandoned(timedOut.message());
+                assertThat(Wait.onFailure(timedOut.receipt()).failure()).isIn(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN);
+                IntStream.rangeClosed(3, 6).forEach(member -> readAlone(trial, member, partitions, committed));
+
+                trial.during(trial.begin(Fault.CRASH, 3, 4, 5), () -> {
+                    // This app's own member is down, so it has to find the last one by itself.
+                    try (var reader = trial.subscriber(0, ClientOptions.DEFAULT).fromStart(partitions)) {
+                        reader.awaitOffsets(committed);
+                        assertThat(reader.notMarkedStale).hasValue(0);
+                    }
+                });
+                assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
+            });
+
+            // Five are enough again, without the first two.
+            patient.publishToEach(partitions);
+            twoDown.close();
+            trial.judge();
+        }
+    }
+
+    @Test
+    void neitherSideOfAFourToThreeSplitAcknowledges() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            var partitions = trial.createTopic("releases", 14);
+            var onEachSide = List.of(trial.publisherAt(0), trial.publisherAt(6));
+            try (var load = Load.start(trial, partitions)) {
+                load.awaitProgress();
+                trial.during(trial.begin(Fault.ISOLATE, 0, 1, 2), () -> {
+                    var waiting = onEachSide.stream().flatMap(publisher -> publisher.sendToEach(partitions).stream()).toList();
+                    Wait.pass(REFUSAL_WATCH);
+                    assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
+                });
+                load.awaitProgress();
+                trial.during(trial.begin(Fault.ISOLATE, 3, 4), load::awaitProgress);
+                trial.during(trial.begin(Fault.PAUSE, 5, 6), load::awaitProgress);
+            }
+            trial.judge();
+        }
+    }
+
+    private static void readAlone(Trial trial, int member, List<TopicPartition> partitions, Map<TopicPartition, Long> ends) {
+        try (var reader = trial.subscriber(member, ClientOptions.DEFAULT.withOnlyMember(member)).fromStart(partitions)) {
+            reader.awaitOffsets(ends);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.tallystick.acceptance.promises;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.checker.history.Fingerprint;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** An app that reads through the client library, and records all that it accepts. */
+final class RecordedSubscriber implements MessageHandler, AutoCloseable {
+    final List<MemberChange> memberChanges = new CopyOnWriteArrayList<>();
+    final List<ClientException> errors = new CopyOnWriteArrayList<>();
+    final AtomicLong markedStale = new AtomicLong();
+    final AtomicLong notMarkedStale = new AtomicLong();
+
+    private final Trial trial;
+    private final int number;
+    private final boolean isReadBack;
+    private final Map<TopicPartition, Long> nextOffsets = new ConcurrentHashMap<>();
+    private final TallyClient client;
+    private final Subscriber subscriber;
+    private boolean closed;
+
+    private RecordedSubscriber(int number, boolean isReadBack, Trial trial, Identity app, ClientOptions options) {
+        this.trial = trial;
+        this.number = number;
+        this.isReadBack = isReadBack;
+        this.client = trial.connect(app, options.withListener(memberChanges::add));
+        this.subscriber = client.newSubscriber(this);
+    }
+
+    static RecordedSubscriber numbered(int number, Trial trial, Identity app, ClientOptions options) {
+        return new RecordedSubscriber(number, false, trial, app, options);
+    }
+
+    static RecordedSubscriber readBack(int member, Trial trial) {
+        return new RecordedSubscriber(member, true, trial, trial.newApp(member), ClientOptions.DEFAULT.withOnlyMember(member));
+    }
+
+    RecordedSubscriber fromStart(List<TopicPartition> partitions) {
+        partitions.forEach(partition -> seek(partition, Start.beginning(), 0));
+        return this;
+    }
+
+    void seek(TopicPartition partition, Start start, long expectedOffset) {
+        if (!isReadBack) {
+            trial.recorder.subscribed(number, trial.idOf(partition), expectedOffset);
+        }
+        subscriber.seek(partition, start).whenComplete((_, error) -> {
+            if (error != null && Wait.cause(error) instanceof ClientException failure) {
+                errors.add(failure);
+            }
+        });
+    }
+
+    Subscriber library() {
+        return subscriber;
+    }
+
+    Map<TopicPartition, Long> nextOffsets() {
+        return nextOffsets;
+    }
+
+    void awaitOffsets(Map<TopicPartition, Long> ends) {
+        Wait.until(() -> this + " had caught up. It lacks " + behind(ends) + ", and was told " + memberChanges, () -> !errors.isEmpty() || behind(ends).isEmpty());
+        assertThat(errors).as("errors of %s", this).isEmpty();
+    }
+
+    @Override
+    public synchronized void onMessage(Message message) {
+        if (closed) {
+            return;
+        }
+        var seen = new org.tallystick.checker.history.Message(
+                trial.idOf(message.topicPartition()),
+                Fingerprint.of(message.publisher().encode()),
+                message.sequence(),
+                Fingerprint.of(Objects.requireNonNullElse(message.value(), message.record())));
+        long chainHash = Fingerprint.of(message.chainHash().encode());
+        if (isReadBack) {
+            // Filed under the member that really served it, so a read from elsewhere cannot hide a loss.
+            trial.recorder.readBack(message.sourceMember(), seen, message.offset(), chainHash);
+        } else {
+            trial.recorder.accepted(number, seen, message.offset(), chainHash);
+        }
+        (message.possiblyStale() ? markedStale : notMarkedStale).incrementAndGet();
+        nextOffsets.put(message.topicPartition(), message.offset() + 1);
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        errors.add(error);
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        client.close();
+    }
+
+    @Override
+    public String toString() {
+        return (isReadBack ? "the read-back of member " : "subscriber ") + number;
+    }
+
+    private List<String> behind(Map<TopicPartition, Long> ends) {
+        return ends.entrySet().stream()
+                .filter(end -> nextOffsets.getOrDefault(end.getKey(), 0L) < end.getValue())
+                .limit(10)
+                .map(end -> end.getKey() + " from offset " + nextOffsets.getOrDefault(end.getKey(), 0L) + " to " + end.getValue())
+                .toList();
+    }
+}

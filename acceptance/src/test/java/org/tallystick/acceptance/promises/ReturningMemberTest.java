@@ -1,0 +1,123 @@
+package org.tallystick.acceptance.promises;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.Fault;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.wire.Standing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** P7: a member that returns with an old or empty disk catches up before it answers, and in the end votes again. */
+class ReturningMemberTest {
+    private static final int RETURNING = 3;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void aMemberWithAnEmptyDiskGivesNoUnmarkedStaleAnswerAndVotesAgain() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            var partitions = trial.createTopic("releases", 14);
+            var publisher = trial.publisherAt(0);
+            publish(publisher, partitions, 20);
+
+            var wipe = trial.begin(Fault.WIPE, RETURNING);
+            publish(publisher, partitions, 20);
+            questionItWhileItReturns(trial, publisher, partitions, wipe::close);
+            expectItToVote(trial, publisher, partitions);
+        }
+    }
+
+    @Test
+    void aMemberWithAnOldDiskGivesNoUnmarkedStaleAnswerAndVotesAgain() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            var partitions = trial.createTopic("releases", 14);
+            var publisher = trial.publisherAt(0);
+            publish(publisher, partitions, 20);
+            var inBackup = trial.acknowledgedEnds();
+            Path data = trial.exchange.dataFolder(RETURNING);
+            Path backup = folder.resolve("backup");
+            trial.awaitCurrent(RETURNING);
+            trial.during(trial.begin(Fault.CRASH, RETURNING), () -> copy(data, backup));
+            // These need its votes, which the backup lacks.
+            publishWithoutTwoOthers(trial, publisher, partitions);
+
+            var down = trial.begin(Fault.CRASH, RETURNING);
+            restore(backup, data);
+            publish(publisher, partitions, 20);
+            questionItWhileItReturns(trial, publisher, partitions, down::close);
+
+            // Once more, but now it can reach no peer: it serves what it holds, and says that this may be stale.
+            var cutOff = trial.begin(Fault.ISOLATE, RETURNING);
+            trial.during(trial.begin(Fault.CRASH, RETURNING), () -> restore(backup, data));
+            try (var reader = trial.subscriber(RETURNING, ClientOptions.DEFAULT.withOnlyMember(RETURNING)).fromStart(partitions)) {
+                // The crash may have taken the last certificates with it, but not the first ones.
+                inBackup.replaceAll((_, _) -> 1L);
+                reader.awaitOffsets(inBackup);
+                assertThat(reader.notMarkedStale).hasValue(0);
+            }
+            questionItWhileItReturns(trial, publisher, partitions, cutOff::close);
+            expectItToVote(trial, publisher, partitions);
+        }
+    }
+
+    /** Keeps asking the member alone what it holds, from before it returns until it has answered in full. */
+    private static void questionItWhileItReturns(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Runnable letItReturn) {
+        var ends = trial.acknowledgedEnds();
+        try (var examiner = new Examiner(trial, RETURNING, publisher.app(), ends)) {
+            letItReturn.run();
+            examiner.awaitCompleteAnswers();
+        }
+        publisher.publishToEach(partitions);
+    }
+
+    private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) throws IOException {
+        publishWithoutTwoOthers(trial, publisher, partitions);
+        trial.judge();
+    }
+
+    private static void publishWithoutTwoOthers(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) {
+        Wait.until(() -> "every member could vote everywhere: " + trial.statuses(), () -> {
+            var statuses = trial.statuses().values();
+            return statuses.size() == trial.members && statuses.stream().allMatch(status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
+        });
+        trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
+            for (var sent : publisher.publishToEach(partitions)) {
+                assertThat(sent.receipt().join().signers()).contains(RETURNING);
+            }
+        });
+    }
+
+    private static void publish(RecordedPublisher publisher, List<TopicPartition> partitions, int rounds) {
+        for (int round = 0; round < rounds; round++) {
+            publisher.publishToEach(partitions);
+        }
+    }
+
+    private static void restore(Path backup, Path data) {
+        try (var files = Files.walk(data)) {
+            for (Path file : files.toList().reversed()) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+        copy(backup, data);
+    }
+
+    private static void copy(Path from, Path to) {
+        try (var files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
