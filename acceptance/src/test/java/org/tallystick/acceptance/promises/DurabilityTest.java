@@ -1,12 +1,13 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** P1: a message is acknowledged only once a quorum has it on disk, and then survives any crash. */
 class DurabilityTest {
@@ -21,7 +22,9 @@ class DurabilityTest {
             try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
                 for (int blackout = 0; blackout < 2; blackout++) {
                     load.awaitProgress();
-                    trial.during(trial.begin(Fault.CRASH, ALL_SEVEN), () -> Wait.until("messages were left waiting", () -> load.outstanding() > 0));
+                    trial.during(
+                            trial.begin(Fault.CRASH, ALL_SEVEN),
+                            () -> Wait.until("messages were left waiting", () -> load.outstanding() > 0));
                 }
                 load.awaitProgress();
 
@@ -47,7 +50,9 @@ class DurabilityTest {
             trial.during(trial.begin(Fault.SLOW_DISK, syncTime, 4, 5, 6), () -> {
                 long startNanos = System.nanoTime();
                 var sent = publisher.sendToEach(partitions);
-                Wait.until("one was acknowledged", () -> sent.stream().anyMatch(one -> one.receipt().isDone()));
+                Wait.until(
+                        "one was acknowledged",
+                        () -> sent.stream().anyMatch(one -> one.receipt().isDone()));
                 assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(syncTime);
             });
             trial.judge();

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.Digest;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** P4: a retried publish appears in the log exactly once. */
 class ExactlyOnceTest {
@@ -49,7 +50,9 @@ class ExactlyOnceTest {
             publisher.publishToEach(partitions);
 
             trial.judge();
-            assertThat(trial.acknowledgedEnds().values()).as("each log's length").containsOnly(5L);
+            assertThat(trial.acknowledgedEnds().values())
+                    .as("each log's length")
+                    .containsOnly(5L);
         }
     }
 
@@ -63,13 +66,18 @@ class ExactlyOnceTest {
             try (var bank = trial.subscriber(5, ClientOptions.DEFAULT).fromStart(partitions)) {
                 bank.awaitOffsets(trial.acknowledgedEnds());
                 for (TopicPartition partition : partitions) {
-                    Wait.until("there was a position", () -> bank.library().position(partition).isPresent());
-                    saved.put(partition, bank.library().position(partition).orElseThrow().encode());
+                    Wait.until(
+                            "there was a position",
+                            () -> bank.library().position(partition).isPresent());
+                    saved.put(
+                            partition,
+                            bank.library().position(partition).orElseThrow().encode());
                 }
             }
 
             publisher.restart();
-            assertThat(Wait.on(publisher.library().nextSequence(partitions.getFirst()))).isEqualTo(1);
+            assertThat(Wait.on(publisher.library().nextSequence(partitions.getFirst())))
+                    .isEqualTo(1);
             publisher.publishToEach(partitions);
 
             // The app dies not knowing which of these were logged, so its next life sends them all again.
@@ -77,7 +85,9 @@ class ExactlyOnceTest {
                 var inDoubt = publisher.sendToEach(partitions);
                 Wait.pass(Duration.ofMillis(3L * life));
                 publisher.restart();
-                Wait.onAll(inDoubt.stream().map(sent -> publisher.resend(sent).receipt()).toList());
+                Wait.onAll(inDoubt.stream()
+                        .map(sent -> publisher.resend(sent).receipt())
+                        .toList());
             }
             publisher.publishToEach(partitions);
 
@@ -86,14 +96,19 @@ class ExactlyOnceTest {
                 bank.awaitOffsets(trial.acknowledgedEnds());
             }
             trial.judge();
-            assertThat(trial.acknowledgedEnds().values()).as("each log's length").containsOnly(8L);
+            assertThat(trial.acknowledgedEnds().values())
+                    .as("each log's length")
+                    .containsOnly(8L);
         }
     }
 
-    private static void expectTheSameAnswers(RecordedPublisher publisher, List<Sent> originals, TopicPartition partition) {
-        var again = Wait.onAll(originals.stream().map(sent -> publisher.resend(sent).receipt()).toList());
+    private static void expectTheSameAnswers(
+            RecordedPublisher publisher, List<Sent> originals, TopicPartition partition) {
+        var again = Wait.onAll(
+                originals.stream().map(sent -> publisher.resend(sent).receipt()).toList());
         for (int i = 0; i < originals.size(); i++) {
-            assertThat(claimOf(again.get(i))).isEqualTo(claimOf(originals.get(i).receipt().join()));
+            assertThat(claimOf(again.get(i)))
+                    .isEqualTo(claimOf(originals.get(i).receipt().join()));
         }
 
         ClientException conflict = publisher.refusalOf(partition, 1);
@@ -104,6 +119,13 @@ class ExactlyOnceTest {
 
     /** All that a receipt says. Which five members signed it depends on the member that was asked. */
     private static List<Object> claimOf(Receipt receipt) {
-        return List.of(receipt.partitionId(), receipt.offset(), receipt.chainHash(), receipt.timeMillis(), receipt.publisher(), receipt.sequence(), Digest.of(receipt.record()));
+        return List.of(
+                receipt.partitionId(),
+                receipt.offset(),
+                receipt.chainHash(),
+                receipt.timeMillis(),
+                receipt.publisher(),
+                receipt.sequence(),
+                Digest.of(receipt.record()));
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +23,6 @@ import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Standing;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Asks one member alone, over and over with fresh clients, how far the log has come for a publisher who wrote all of it.
@@ -62,29 +63,35 @@ final class Examiner implements AutoCloseable {
 
     private void ask() {
         var standing = new AtomicReference<@Nullable Standing>();
-        TallyClient client = trial.connect(app, ClientOptions.DEFAULT.withOnlyMember(member).withListener(new MemberListener() {
-            @Override
-            public void onLeft(MemberChange change) {}
+        TallyClient client =
+                trial.connect(app, ClientOptions.DEFAULT.withOnlyMember(member).withListener(new MemberListener() {
+                    @Override
+                    public void onLeft(MemberChange change) {}
 
-            @Override
-            public void onUsing(int group, int used, Standing now) {
-                standing.set(now);
-            }
-        }));
+                    @Override
+                    public void onUsing(int group, int used, Standing now) {
+                        standing.set(now);
+                    }
+                }));
         clients.add(client);
         if (clients.size() > MAX_OPEN_CLIENTS) {
             clients.remove().close();
         }
         Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
-        acknowledged.forEach((partition, end) -> publisher.nextSequence(partition).whenComplete((next, error) -> {
-            if (error != null && !(Wait.cause(error) instanceof ClientException denial && denial.failure() == Failure.NO_SUCH_TOPIC)) {
-                return;
-            }
-            if (error == null && next >= end) {
-                answeredInFull.add(partition);
-            } else if (standing.get() != Standing.CUT_OFF) {
-                unmarkedStaleAnswers.add("%s holds %d messages, but as %s it answered %s".formatted(partition, end, standing.get(), error == null ? next : error));
-            }
-        }));
+        acknowledged.forEach((partition, end) -> publisher
+                .nextSequence(partition)
+                .whenComplete((next, error) -> {
+                    if (error != null
+                            && !(Wait.cause(error) instanceof ClientException denial
+                                    && denial.failure() == Failure.NO_SUCH_TOPIC)) {
+                        return;
+                    }
+                    if (error == null && next >= end) {
+                        answeredInFull.add(partition);
+                    } else if (standing.get() != Standing.CUT_OFF) {
+                        unmarkedStaleAnswers.add("%s holds %d messages, but as %s it answered %s"
+                                .formatted(partition, end, standing.get(), error == null ? next : error));
+                    }
+                }));
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -14,7 +16,6 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Messages of 1 MiB keep every promise, and their keys and headers. */
 class LargeMessageTest {
@@ -29,7 +30,10 @@ class LargeMessageTest {
             var partitions = trial.createTopic("manifests", 7);
             trial.subscriberAt(2);
             var publishers = Arrays.stream(Compression.values())
-                    .map(compression -> trial.publisher(trial.newApp(2), ClientOptions.DEFAULT, PublisherOptions.DEFAULT.withCompression(compression)))
+                    .map(compression -> trial.publisher(
+                            trial.newApp(2),
+                            ClientOptions.DEFAULT,
+                            PublisherOptions.DEFAULT.withCompression(compression)))
                     .toList();
             var first = publishers.getFirst();
             var original = first.send(partitions.getFirst(), manifest(first.randomBytes(MIB)));
@@ -62,6 +66,8 @@ class LargeMessageTest {
     }
 
     private static OutgoingMessage manifest(byte[] value) {
-        return OutgoingMessage.of("manifests", value).withKey(new byte[] {4, 7, 1, 1}).withHeader(Header.of("vessel", "Aurora"));
+        return OutgoingMessage.of("manifests", value)
+                .withKey(new byte[] {4, 7, 1, 1})
+                .withHeader(Header.of("vessel", "Aurora"));
     }
 }

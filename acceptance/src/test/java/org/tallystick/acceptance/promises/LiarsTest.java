@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,8 +24,6 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** P2, P3 and P6: two members with real keys lie, and no client is fooled or kept out. */
 class LiarsTest {
@@ -38,7 +39,8 @@ class LiarsTest {
             var publishers = IntStream.range(0, 7).mapToObj(trial::publisherAt).toList();
             try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
                 load.awaitProgress();
-                for (Fault lie : List.of(Fault.EQUIVOCATE, Fault.CENSOR, Fault.DRAG, Fault.STALE, Fault.TAMPER, Fault.SPAM)) {
+                for (Fault lie :
+                        List.of(Fault.EQUIVOCATE, Fault.CENSOR, Fault.DRAG, Fault.STALE, Fault.TAMPER, Fault.SPAM)) {
                     // The liars lose their partitions to honest leaders, so each lie gets fresh ones to work on.
                     var fresh = trial.createTopic(lie.label(), 7);
                     try (var episode = trial.begin(lie, DRAG, LIARS)) {
@@ -65,13 +67,16 @@ class LiarsTest {
             }
 
             trial.during(trial.begin(Fault.TAMPER, LIARS), () -> {
-                try (var captive = trial.subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1)).fromStart(partitions);
+                try (var captive = trial.subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
+                                .fromStart(partitions);
                         var free = trial.subscriber(4, ClientOptions.DEFAULT).fromStart(partitions)) {
                     Wait.until("the captive subscriber had noticed", () -> {
                         publisher.publishToEach(partitions);
                         return !captive.errors.isEmpty();
                     });
-                    assertThat(captive.errors).extracting(ClientException::failure).containsOnly(Failure.BAD_DATA);
+                    assertThat(captive.errors)
+                            .extracting(ClientException::failure)
+                            .containsOnly(Failure.BAD_DATA);
 
                     free.awaitOffsets(trial.acknowledgedEnds());
                     assertThat(free.memberChanges)
@@ -95,13 +100,17 @@ class LiarsTest {
             genuine.publishToEach(List.of(partition));
 
             // The member issues a credential with the same name. That makes another publisher, with its own numbers.
-            var namesake = trial.publisher(Trial.newApp(trial.exchange, 1, "customs-desk"), ClientOptions.DEFAULT, PublisherOptions.DEFAULT);
+            var namesake = trial.publisher(
+                    Trial.newApp(trial.exchange, 1, "customs-desk"), ClientOptions.DEFAULT, PublisherOptions.DEFAULT);
             namesake.publishToEach(List.of(partition, partition));
             assertThat(namesake.library().id()).isNotEqualTo(genuine.library().id());
 
             // These two are not recorded as sent, so the checker objects if either reaches the log.
             var keys = PrivateKeys.generate(new SecureRandom());
-            var issuedByARival = Credential.issue(desk.roster().exchange(), trial.exchange.authority(4), new AppId(1, "customs-desk", keys.publicKeys()));
+            var issuedByARival = Credential.issue(
+                    desk.roster().exchange(),
+                    trial.exchange.authority(4),
+                    new AppId(1, "customs-desk", keys.publicKeys()));
             expectRefusal(trial, new Identity(desk.roster(), desk.credential(), keys), partition);
             expectRefusal(trial, new Identity(desk.roster(), issuedByARival, keys), partition);
 
@@ -115,8 +124,10 @@ class LiarsTest {
     private static void expectRefusal(Trial trial, Identity impostor, TopicPartition partition) {
         assertThatThrownBy(() -> {
                     try (var client = trial.connect(impostor, ClientOptions.DEFAULT)) {
-                        var publisher = client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)));
-                        throw Wait.onFailure(publisher.send(OutgoingMessage.ofText(partition.topic(), "release container 4711")));
+                        var publisher = client.newPublisher(
+                                PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)));
+                        throw Wait.onFailure(
+                                publisher.send(OutgoingMessage.ofText(partition.topic(), "release container 4711")));
                     }
                 })
                 .isInstanceOfAny(ClientException.class, IllegalArgumentException.class);

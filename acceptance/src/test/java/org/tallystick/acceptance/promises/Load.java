@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Steady traffic from one publisher at each member, with a subscriber at each member. Some acknowledged messages are
@@ -27,7 +28,8 @@ final class Load implements AutoCloseable {
     private Load(Trial trial, List<TopicPartition> partitions) {
         this.trial = trial;
         this.partitions = partitions;
-        this.publishers = IntStream.range(0, trial.members).mapToObj(trial::publisherAt).toList();
+        this.publishers =
+                IntStream.range(0, trial.members).mapToObj(trial::publisherAt).toList();
     }
 
     static Load start(Trial trial, List<TopicPartition> partitions) {

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -7,7 +9,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
 import org.tallystick.checker.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The promises at the exchange's real width: 400 topics of 15 partitions. */
 class ManyPartitionsTest {
@@ -17,7 +18,11 @@ class ManyPartitionsTest {
     @Test
     void sixThousandPartitionsAllCarryTrafficWhileAMemberFailsAndReturns() throws Exception {
         try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopics(IntStream.range(0, 400).mapToObj(number -> "trade-" + number).toList(), 15);
+            var partitions = trial.createTopics(
+                    IntStream.range(0, 400)
+                            .mapToObj(number -> "trade-" + number)
+                            .toList(),
+                    15);
             var customs = trial.publisherAt(0);
             var port = trial.publisherAt(3);
             trial.subscriberAt(3);
@@ -27,7 +32,8 @@ class ManyPartitionsTest {
             var inFlight = port.sendToEach(partitions);
             trial.during(trial.begin(Fault.CRASH, 3), () -> {
                 customs.publishToEach(partitions);
-                Wait.onAll(inFlight.stream().map(RecordedPublisher.Sent::receipt).toList());
+                Wait.onAll(
+                        inFlight.stream().map(RecordedPublisher.Sent::receipt).toList());
                 trial.awaitDeliveries();
             });
 

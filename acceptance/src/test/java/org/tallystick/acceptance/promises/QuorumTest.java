@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +15,6 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** P5: without a quorum nothing is acknowledged, and what was committed stays readable. */
 class QuorumTest {
@@ -27,7 +28,10 @@ class QuorumTest {
         try (var trial = Trial.ofSeven(folder)) {
             var partitions = trial.createTopic("releases", 14);
             var patient = trial.publisherAt(6);
-            var hasty = trial.publisher(trial.newApp(5), ClientOptions.DEFAULT, PublisherOptions.DEFAULT.withDeliveryTimeout(REFUSAL_WATCH));
+            var hasty = trial.publisher(
+                    trial.newApp(5),
+                    ClientOptions.DEFAULT,
+                    PublisherOptions.DEFAULT.withDeliveryTimeout(REFUSAL_WATCH));
             Trial.Episode twoDown;
             try (var load = Load.start(trial, partitions)) {
                 load.awaitProgress();
@@ -42,7 +46,8 @@ class QuorumTest {
                 var waiting = patient.sendToEach(partitions);
                 var timedOut = hasty.send(partitions.getFirst());
                 trial.recorder.abandoned(timedOut.message());
-                assertThat(Wait.onFailure(timedOut.receipt()).failure()).isIn(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN);
+                assertThat(Wait.onFailure(timedOut.receipt()).failure())
+                        .isIn(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN);
                 IntStream.rangeClosed(3, 6).forEach(member -> readAlone(trial, member, partitions, committed));
 
                 trial.during(trial.begin(Fault.CRASH, 3, 4, 5), () -> {
@@ -70,7 +75,9 @@ class QuorumTest {
             try (var load = Load.start(trial, partitions)) {
                 load.awaitProgress();
                 trial.during(trial.begin(Fault.ISOLATE, 0, 1, 2), () -> {
-                    var waiting = onEachSide.stream().flatMap(publisher -> publisher.sendToEach(partitions).stream()).toList();
+                    var waiting = onEachSide.stream()
+                            .flatMap(publisher -> publisher.sendToEach(partitions).stream())
+                            .toList();
                     Wait.pass(REFUSAL_WATCH);
                     assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
                 });
@@ -82,8 +89,10 @@ class QuorumTest {
         }
     }
 
-    private static void readAlone(Trial trial, int member, List<TopicPartition> partitions, Map<TopicPartition, Long> ends) {
-        try (var reader = trial.subscriber(member, ClientOptions.DEFAULT.withOnlyMember(member)).fromStart(partitions)) {
+    private static void readAlone(
+            Trial trial, int member, List<TopicPartition> partitions, Map<TopicPartition, Long> ends) {
+        try (var reader = trial.subscriber(member, ClientOptions.DEFAULT.withOnlyMember(member))
+                .fromStart(partitions)) {
             reader.awaitOffsets(ends);
         }
     }

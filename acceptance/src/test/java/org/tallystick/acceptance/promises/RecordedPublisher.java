@@ -23,7 +23,8 @@ import org.tallystick.client.model.TopicPartition;
 /** An app that publishes through the client library, and records what it sent and what came back. */
 final class RecordedPublisher {
     /** One send. The record is written before {@code receipt} completes. */
-    record Sent(TopicPartition partition, OutgoingMessage outgoing, Message message, CompletableFuture<Receipt> receipt) {}
+    record Sent(
+            TopicPartition partition, OutgoingMessage outgoing, Message message, CompletableFuture<Receipt> receipt) {}
 
     private final Trial trial;
     private final Identity app;
@@ -46,8 +47,8 @@ final class RecordedPublisher {
     }
 
     Identity app() {
- return app;
-}
+        return app;
+    }
 
     synchronized Publisher library() {
         return publisher;
@@ -107,7 +108,10 @@ final class RecordedPublisher {
     }
 
     void awaitAnswers() {
-        Wait.until(() -> app.credential().app().name() + " had answers for " + outstanding.stream().limit(10).map(Sent::message).toList(), outstanding::isEmpty);
+        Wait.until(
+                () -> app.credential().app().name() + " had answers for "
+                        + outstanding.stream().limit(10).map(Sent::message).toList(),
+                outstanding::isEmpty);
     }
 
     Map<TopicPartition, Long> acknowledgedEnds() {
@@ -116,7 +120,8 @@ final class RecordedPublisher {
 
     private synchronized Sent transmit(TopicPartition partition, OutgoingMessage outgoing, long sequence) {
         long content = Fingerprint.of(Objects.requireNonNull(outgoing.content().value()));
-        var message = new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
+        var message =
+                new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
         var sent = new Sent(partition, outgoing, message, new CompletableFuture<>());
         outstanding.add(sent);
         trial.recorder.sent(message, System.currentTimeMillis());

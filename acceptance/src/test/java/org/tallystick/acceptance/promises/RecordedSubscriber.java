@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +19,6 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An app that reads through the client library, and records all that it accepts. */
 final class RecordedSubscriber implements MessageHandler, AutoCloseable {
@@ -47,7 +48,8 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
     }
 
     static RecordedSubscriber readBack(int member, Trial trial) {
-        return new RecordedSubscriber(member, true, trial, trial.newApp(member), ClientOptions.DEFAULT.withOnlyMember(member));
+        return new RecordedSubscriber(
+                member, true, trial, trial.newApp(member), ClientOptions.DEFAULT.withOnlyMember(member));
     }
 
     RecordedSubscriber fromStart(List<TopicPartition> partitions) {
@@ -75,7 +77,9 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
     }
 
     void awaitOffsets(Map<TopicPartition, Long> ends) {
-        Wait.until(() -> this + " had caught up. It lacks " + behind(ends) + ", and was told " + memberChanges, () -> !errors.isEmpty() || behind(ends).isEmpty());
+        Wait.until(
+                () -> this + " had caught up. It lacks " + behind(ends) + ", and was told " + memberChanges,
+                () -> !errors.isEmpty() || behind(ends).isEmpty());
         assertThat(errors).as("errors of %s", this).isEmpty();
     }
 
@@ -122,7 +126,8 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
         return ends.entrySet().stream()
                 .filter(end -> nextOffsets.getOrDefault(end.getKey(), 0L) < end.getValue())
                 .limit(10)
-                .map(end -> end.getKey() + " from offset " + nextOffsets.getOrDefault(end.getKey(), 0L) + " to " + end.getValue())
+                .map(end -> end.getKey() + " from offset " + nextOffsets.getOrDefault(end.getKey(), 0L) + " to "
+                        + end.getValue())
                 .toList();
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +13,6 @@ import org.tallystick.adversary.Fault;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Standing;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** P7: a member that returns with an old or empty disk catches up before it answers, and in the end votes again. */
 class ReturningMemberTest {
@@ -56,7 +57,8 @@ class ReturningMemberTest {
             // Once more, but now it can reach no peer: it serves what it holds, and says that this may be stale.
             var cutOff = trial.begin(Fault.ISOLATE, RETURNING);
             trial.during(trial.begin(Fault.CRASH, RETURNING), () -> restore(backup, data));
-            try (var reader = trial.subscriber(RETURNING, ClientOptions.DEFAULT.withOnlyMember(RETURNING)).fromStart(partitions)) {
+            try (var reader = trial.subscriber(RETURNING, ClientOptions.DEFAULT.withOnlyMember(RETURNING))
+                    .fromStart(partitions)) {
                 // The crash may have taken the last certificates with it, but not the first ones.
                 inBackup.replaceAll((_, _) -> 1L);
                 reader.awaitOffsets(inBackup);
@@ -68,7 +70,8 @@ class ReturningMemberTest {
     }
 
     /** Keeps asking the member alone what it holds, from before it returns until it has answered in full. */
-    private static void questionItWhileItReturns(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Runnable letItReturn) {
+    private static void questionItWhileItReturns(
+            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Runnable letItReturn) {
         var ends = trial.acknowledgedEnds();
         try (var examiner = new Examiner(trial, RETURNING, publisher.app(), ends)) {
             letItReturn.run();
@@ -77,15 +80,19 @@ class ReturningMemberTest {
         publisher.publishToEach(partitions);
     }
 
-    private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) throws IOException {
+    private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions)
+            throws IOException {
         publishWithoutTwoOthers(trial, publisher, partitions);
         trial.judge();
     }
 
-    private static void publishWithoutTwoOthers(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) {
+    private static void publishWithoutTwoOthers(
+            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) {
         Wait.until(() -> "every member could vote everywhere: " + trial.statuses(), () -> {
             var statuses = trial.statuses().values();
-            return statuses.size() == trial.members && statuses.stream().allMatch(status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
+            return statuses.size() == trial.members
+                    && statuses.stream()
+                            .allMatch(status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
         });
         trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
             for (var sent : publisher.publishToEach(partitions)) {

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -41,7 +43,6 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.transport.config.RosterFile;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A fresh exchange of real processes, its clients, and the record of what they sent and got back. */
 final class Trial implements AutoCloseable {
@@ -86,7 +87,8 @@ final class Trial implements AutoCloseable {
                 case ISOLATE -> Effect.ISOLATED;
                 default -> Effect.MISBEHAVING;
             };
-            recorder.fault(new org.tallystick.checker.history.Fault(effect, affected, fromMs, System.currentTimeMillis()));
+            recorder.fault(
+                    new org.tallystick.checker.history.Fault(effect, affected, fromMs, System.currentTimeMillis()));
             active.end();
             assertThat(fired()).as("how often %s took effect", fault).isPositive();
         }
@@ -96,8 +98,10 @@ final class Trial implements AutoCloseable {
         this.folder = folder;
         this.members = members;
         this.recorder = Recorder.create(folder.resolve("history"), "clients");
-        this.exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), members).withJvmOptions(NODE_OPTIONS));
-        this.operator = runtime.connect(newApp(exchange, 0, "operator"), ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT));
+        this.exchange = FaultyExchange.start(
+                ExchangePlan.of(folder.resolve("exchange"), members).withJvmOptions(NODE_OPTIONS));
+        this.operator =
+                runtime.connect(newApp(exchange, 0, "operator"), ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT));
     }
 
     static Trial ofSeven(Path folder) throws IOException, InterruptedException {
@@ -111,7 +115,10 @@ final class Trial implements AutoCloseable {
     static Identity newApp(FaultyExchange exchange, int member, String name) {
         var keys = PrivateKeys.generate(new SecureRandom());
         var app = new AppId(member, name, keys.publicKeys());
-        return new Identity(exchange.roster(), Credential.issue(exchange.roster().exchange(), exchange.authority(member), app), keys);
+        return new Identity(
+                exchange.roster(),
+                Credential.issue(exchange.roster().exchange(), exchange.authority(member), app),
+                keys);
     }
 
     Identity newApp(int member) {
@@ -128,7 +135,9 @@ final class Trial implements AutoCloseable {
 
     List<TopicPartition> createTopics(List<String> topicNames, int partitionCount) {
         var created = new ArrayList<TopicPartition>();
-        for (TopicCreation creation : Wait.onAll(topicNames.stream().map(name -> operator.createTopic(name, partitionCount)).toList())) {
+        for (TopicCreation creation : Wait.onAll(topicNames.stream()
+                .map(name -> operator.createTopic(name, partitionCount))
+                .toList())) {
             for (int index = 0; index < partitionCount; index++) {
                 var partition = new TopicPartition(creation.topic().name(), index);
                 partitionIds.put(partition, creation.topic().partitionId(index));
@@ -136,7 +145,7 @@ final class Trial implements AutoCloseable {
             }
         }
         partitions.addAll(created);
-subscribers.forEach(subscriber -> subscriber.fromStart(created));
+        subscribers.forEach(subscriber -> subscriber.fromStart(created));
         return created;
     }
 
@@ -205,7 +214,8 @@ subscribers.forEach(subscriber -> subscriber.fromStart(created));
     /** For each partition, the offset after the last acknowledged message. */
     Map<TopicPartition, Long> acknowledgedEnds() {
         var ends = new HashMap<TopicPartition, Long>();
-        publishers.forEach(publisher -> publisher.acknowledgedEnds().forEach((partition, end) -> ends.merge(partition, end, Math::max)));
+        publishers.forEach(publisher ->
+                publisher.acknowledgedEnds().forEach((partition, end) -> ends.merge(partition, end, Math::max)));
         return ends;
     }
 
@@ -221,7 +231,10 @@ subscribers.forEach(subscriber -> subscriber.fromStart(created));
 
     /** Waits for all that is owed, reads each honest member back alone, and has the checker judge the record. */
     Verdict judge() throws IOException {
-        var honest = IntStream.range(0, members).boxed().filter(member -> !liars.contains(member)).collect(Collectors.toSet());
+        var honest = IntStream.range(0, members)
+                .boxed()
+                .filter(member -> !liars.contains(member))
+                .collect(Collectors.toSet());
         awaitAnswers();
         recorder.ended(System.currentTimeMillis());
         var ends = acknowledgedEnds();
@@ -250,13 +263,22 @@ subscribers.forEach(subscriber -> subscriber.fromStart(created));
         recorder.close();
         Path roster = folder.resolve("roster.json");
         RosterFile.write(roster, exchange.roster());
-        return Checker.judge(folder.resolve("history"), Rules.forMembers(members).withReadBackFrom(honest).withPatience(Duration.ZERO).withRoster(roster));
+        return Checker.judge(
+                folder.resolve("history"),
+                Rules.forMembers(members)
+                        .withReadBackFrom(honest)
+                        .withPatience(Duration.ZERO)
+                        .withRoster(roster));
     }
 
     @Override
     public void close() {
-        try (exchange; runtime; recorder) {
-            assertThat(exchange.unexpectedExits()).as("nodes that stopped by themselves").isEmpty();
+        try (exchange;
+                runtime;
+                recorder) {
+            assertThat(exchange.unexpectedExits())
+                    .as("nodes that stopped by themselves")
+                    .isEmpty();
         }
     }
 }

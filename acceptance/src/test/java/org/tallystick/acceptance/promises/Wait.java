@@ -39,7 +39,9 @@ final class Wait {
 
     static <T> List<T> onAll(List<CompletableFuture<T>> futures) {
         until(
-                () -> "the last " + futures.stream().filter(future -> !future.isDone()).count() + " of " + futures.size() + " requests were answered",
+                () -> "the last "
+                        + futures.stream().filter(future -> !future.isDone()).count() + " of " + futures.size()
+                        + " requests were answered",
                 () -> futures.stream().allMatch(CompletableFuture::isDone));
         return futures.stream().map(Wait::on).toList();
     }
