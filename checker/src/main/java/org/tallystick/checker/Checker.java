@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import org.tallystick.checker.history.History;
+import org.tallystick.checker.receipt.ReceiptVerifier;
 
 /**
  * Merges the history files of a run and checks every message against P1 to P6.
@@ -22,6 +23,8 @@ public final class Checker {
 
     /** Judges all history files in or below the directory. Throws if they are missing or incomplete. */
     public static Verdict judge(Path directory, Rules rules) throws IOException {
+        Path roster = rules.roster();
+        ReceiptVerifier verifier = roster == null ? null : new ReceiptVerifier(roster);
         int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
         try (var history = History.open(directory);
                 var pool = Executors.newFixedThreadPool(threads)) {
@@ -30,7 +33,7 @@ public final class Checker {
             var shards = new ArrayList<Callable<Findings>>();
             for (int i = 0; i < History.SHARDS; i++) {
                 int shard = i;
-                shards.add(() -> new ShardJudge(rules, timeline).judge(history, shard));
+                shards.add(() -> new ShardJudge(rules, timeline, verifier).judge(history, shard));
             }
             var all = new Findings();
             for (var result : pool.invokeAll(shards)) {

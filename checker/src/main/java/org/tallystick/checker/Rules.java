@@ -51,6 +51,6 @@ public record Rules(
     }
 
     int quorum() {
-        return 2 * faultsTolerated() + 1;
+        return (members + faultsTolerated()) / 2 + 1;
     }
 }

@@ -3,18 +3,23 @@ package org.tallystick.checker;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.checker.history.Events;
 import org.tallystick.checker.history.History;
 import org.tallystick.checker.history.Message;
+import org.tallystick.checker.receipt.InvalidReceiptException;
+import org.tallystick.checker.receipt.ReceiptVerifier;
 
 /** Judges the partitions of one shard. It reads the shard twice: the publishers' side, then the readers'. */
 final class ShardJudge {
     private final Rules rules;
     private final Timeline timeline;
+    private final @Nullable ReceiptVerifier verifier;
     private final Findings findings = new Findings();
     private final Map<Integer, PartitionLog> logs = new HashMap<>();
 
-    ShardJudge(Rules rules, Timeline timeline) {
+    ShardJudge(Rules rules, Timeline timeline, @Nullable ReceiptVerifier verifier) {
+        this.verifier = verifier;
         this.rules = rules;
         this.timeline = timeline;
     }
@@ -52,6 +57,26 @@ final class ShardJudge {
         @Override
         public void abandoned(Message message) {
             log(message.partition()).publications.of(message).abandoned++;
+        }
+
+        @Override
+        public void receipt(Message message, long offset, long chainHash, byte[] receipt) {
+            if (verifier == null) {
+                throw new IllegalArgumentException("The history holds receipts, but the rules name no roster.");
+            }
+            try {
+                var proven = verifier.verify(receipt);
+                if (proven.shows(message, offset, chainHash)) {
+                    findings.receiptsVerified++;
+                } else {
+                    findings.report(
+                            Violation.BAD_RECEIPT,
+                            () -> "the receipt for " + message + " at offset " + offset + " shows " + proven);
+                }
+            } catch (InvalidReceiptException e) {
+                findings.report(
+                        Violation.BAD_RECEIPT, () -> "the receipt for " + message + " is invalid: " + e.getMessage());
+            }
         }
     }
 

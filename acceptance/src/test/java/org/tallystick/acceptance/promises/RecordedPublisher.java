@@ -119,7 +119,7 @@ final class RecordedPublisher {
     }
 
     private synchronized Sent transmit(TopicPartition partition, OutgoingMessage outgoing, long sequence) {
-        long content = Fingerprint.of(Objects.requireNonNull(outgoing.content().value()));
+        long content = Fingerprint.ofContent(outgoing.content().key(), outgoing.content().value());
         var message =
                 new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
         var sent = new Sent(partition, outgoing, message, new CompletableFuture<>());

@@ -92,7 +92,7 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
                 trial.idOf(message.topicPartition()),
                 Fingerprint.of(message.publisher().encode()),
                 message.sequence(),
-                Fingerprint.of(Objects.requireNonNullElse(message.value(), message.record())));
+                Fingerprint.ofContent(message.key(), message.value()));
         long chainHash = Fingerprint.of(message.chainHash().encode());
         if (isReadBack) {
             // Filed under the member that really served it, so a read from elsewhere cannot hide a loss.

@@ -28,7 +28,7 @@ public interface Events {
     /** The test stopped the publisher with this send outstanding, or expected its error: no answer is owed. */
     default void abandoned(Message message) {}
 
-    /** The saved form of an acknowledgement's receipt. Large runs record a sample, as each takes about a kilobyte. */
+    /** The saved form of an acknowledgement's receipt. Large runs record a sample, as each takes a kilobyte or more. */
     default void receipt(Message message, long offset, long chainHash, byte[] receipt) {}
 
     /**

@@ -3,6 +3,7 @@ package org.tallystick.checker.history;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shortens payloads, publisher IDs and chain hashes to the 48 bits that a history stores. This is no cryptographic
@@ -16,6 +17,11 @@ public final class Fingerprint {
 
     public static long of(byte[] bytes) {
         return of(bytes, 0, bytes.length);
+    }
+
+    /** The content of a message. Without a key it is the fingerprint of the value. */
+    public static long ofContent(byte @Nullable [] key, byte @Nullable [] value) {
+        return (key == null ? 0 : of(key)) ^ (value == null ? 0 : of(value));
     }
 
     public static long of(String text) {

@@ -5,9 +5,9 @@ package org.tallystick.checker.history;
  * library's answer; the reading side fills it in from what the library delivered.
  *
  * @param partition any number from 0 that names the partition across all topics of the run
- * @param publisher the {@link Fingerprint} of the publisher's ID
+ * @param publisher the {@link Fingerprint} of the publisher's encoded ID, or of its app's name if that is unique in the run
  * @param sequence how many messages this publisher handed over for this partition before this one
- * @param content the {@link Fingerprint} of the message's value
+ * @param content see {@link Fingerprint#ofContent}
  */
 public record Message(int partition, long publisher, long sequence, long content) {
     public Message {

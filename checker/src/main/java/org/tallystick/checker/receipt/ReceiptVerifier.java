@@ -1,0 +1,157 @@
+package org.tallystick.checker.receipt;
+
+import static org.tallystick.checker.receipt.InvalidReceiptException.require;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import org.tallystick.checker.history.Fingerprint;
+import org.tallystick.checker.history.Message;
+
+/** Checks a receipt against a roster, from the record up to the attestations. Thread-safe. */
+public final class ReceiptVerifier {
+    /** What a valid receipt proves, in the terms of a history. */
+    public record Proven(long publisherId, String app, long sequence, long content, long offset, long chainHash) {
+        /** A history numbers partitions in its own way. The chain hash covers the partition, so that is enough. */
+        public boolean shows(Message message, long acknowledgedOffset, long acknowledgedChainHash) {
+            return (message.publisher() == publisherId || message.publisher() == Fingerprint.of(app))
+                    && message.sequence() == sequence
+                    && message.content() == content
+                    && acknowledgedOffset == offset
+                    && acknowledgedChainHash == chainHash;
+        }
+    }
+
+    private static final byte[] FIRST_LINE = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int ATTEST = 2;
+    private static final int MAX_HEADERS = 256;
+    private static final int MAX_BUNDLE_LEAVES = 1_024;
+    private static final int MAX_STATEMENTS = 4_096;
+
+    private final RosterKeys roster;
+    private final Signatures signatures = new Signatures();
+
+    public ReceiptVerifier(Path rosterFile) throws IOException {
+        this.roster = RosterKeys.read(rosterFile);
+    }
+
+    public Proven verify(byte[] receipt) throws InvalidReceiptException {
+        var in = new Input(receipt);
+        require(Arrays.equals(in.raw(FIRST_LINE.length), FIRST_LINE), "its first line is wrong");
+        byte[] record = in.raw(in.u32());
+        TreePath inSlice = TreePath.read(in);
+
+        int sliceStart = in.position();
+        require(in.u8() < roster.members(), "the publisher's member is not in the roster");
+        String app = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
+        byte[] appKey = in.hash();
+        in.hash(); // its agreement key
+        in.u32(); // its instance
+        byte[] publisherId = in.since(sliceStart);
+        int partition = in.u32();
+        in.u64(); // the session
+        long firstSequence = in.u64();
+        int count = in.u16();
+        require(
+                inSlice.size() == count && Arrays.equals(in.hash(), inSlice.rootAbove(record)),
+                "the record is not in the slice");
+        checkAuthorship(in, appKey, in.since(sliceStart));
+        byte[] sliceDigest = Output.hash(3, in.since(sliceStart));
+
+        int recordsBefore = in.u32();
+        TreePath inBatch = TreePath.read(in);
+        Header header = readCertifiedHeader(in);
+        byte[] slicesRoot = inBatch.rootAbove(
+                new Output().u32(recordsBefore).raw(sliceDigest).bytes());
+        require(
+                inBatch.size() == header.sliceCount() && Arrays.equals(slicesRoot, header.slicesRoot()),
+                "the slice is not in the batch");
+        require(partition == header.partition(), "the slice is for another partition than its batch");
+        require((long) recordsBefore + count <= header.recordCount(), "the slice reaches beyond its batch");
+        require(in.remaining() == 0, "bytes are left over");
+
+        return new Proven(
+                Fingerprint.of(publisherId),
+                app,
+                firstSequence + inSlice.index(),
+                RecordFormat.contentOf(record),
+                header.firstOffset() + recordsBefore + inSlice.index(),
+                Fingerprint.of(header.hash()));
+    }
+
+    private void checkAuthorship(Input in, byte[] appKey, byte[] sliceHeader) throws InvalidReceiptException {
+        TreePath inRequest = TreePath.read(in);
+        Output signed = Output.signedFor("request", roster.exchange())
+                .u16(inRequest.size())
+                .raw(inRequest.rootAbove(sliceHeader));
+        require(signatures.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
+    }
+
+    private Header readCertifiedHeader(Input in) throws InvalidReceiptException {
+        int count = in.u32();
+        require(count >= 1 && count <= MAX_HEADERS, "it has no header, or too many");
+        Header first = Header.read(in);
+        Header last = first;
+        for (int i = 1; i < count; i++) {
+            Header next = Header.read(in);
+            require(next.follows(last), "a header does not follow the one before");
+            last = next;
+        }
+        checkCertificate(in, last);
+        return first;
+    }
+
+    private void checkCertificate(Input in, Header header) throws InvalidReceiptException {
+        require(in.u8() == ATTEST, "the votes are not attestations");
+        int leafStart = in.position();
+        int partition = in.u32();
+        in.u64(); // the view
+        long height = in.u64();
+        require(
+                Arrays.equals(in.hash(), header.hash()) && partition == header.partition() && height == header.height(),
+                "the certificate is for another batch");
+        byte[] leaf = in.since(leafStart);
+        require(
+                header.epoch() == roster.epoch()
+                        && header.group() < roster.groups().size(),
+                "the batch is of another epoch or group");
+
+        TreePath inBundle = TreePath.read(in);
+        require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
+        byte[] bundleRoot =
+                inBundle.rootAbove(new Output().u16(inBundle.index()).raw(leaf).bytes());
+        var signers = new HashSet<Integer>();
+        for (int entries = in.u32(); entries > 0; entries--) {
+            byte[] leftOut = in.raw(in.u8());
+            require(leftOut.length == 0 || leftOut[leftOut.length - 1] != 0, "a leaf set ends in a zero byte");
+            require(!BitSet.valueOf(leftOut).get(inBundle.index()), "a vote leaves this batch out");
+            Output vote = new Output()
+                    .u8(ATTEST)
+                    .raw(bundleRoot)
+                    .u16(inBundle.size())
+                    .u8(leftOut.length)
+                    .raw(leftOut);
+            require(signers.add(checkEndorsement(in, header, vote.bytes())), "a member is counted twice");
+        }
+        require(signers.size() >= roster.quorum(), "too few members attested");
+    }
+
+    private int checkEndorsement(Input in, Header header, byte[] vote) throws InvalidReceiptException {
+        int signer = in.u8();
+        require(signer < roster.members(), "a signer is not in the roster");
+        TreePath inEnvelope = TreePath.read(in);
+        require(inEnvelope.size() <= MAX_STATEMENTS, "an envelope is too large");
+        Output signed = Output.signedFor("envelope", roster.exchange())
+                .u32(header.epoch())
+                .u16(header.group())
+                .u8(signer)
+                .u16(inEnvelope.size())
+                .raw(inEnvelope.rootAbove(vote));
+        byte[] key = roster.groups().get(header.group()).get(signer);
+        require(signatures.verify(key, signed.bytes(), in.signature()), "a member's signature is wrong");
+        return signer;
+    }
+}
