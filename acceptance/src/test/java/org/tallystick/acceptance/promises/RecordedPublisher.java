@@ -3,7 +3,6 @@ package org.tallystick.acceptance.promises;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +118,8 @@ final class RecordedPublisher {
     }
 
     private synchronized Sent transmit(TopicPartition partition, OutgoingMessage outgoing, long sequence) {
-        long content = Fingerprint.ofContent(outgoing.content().key(), outgoing.content().value());
+        long content = Fingerprint.ofContent(
+                outgoing.content().key(), outgoing.content().value());
         var message =
                 new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
         var sent = new Sent(partition, outgoing, message, new CompletableFuture<>());
