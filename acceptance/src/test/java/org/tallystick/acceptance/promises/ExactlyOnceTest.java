@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -18,7 +19,6 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.crypto.Digest;
 
 /** P4: a retried publish appears in the log exactly once. */
 class ExactlyOnceTest {
@@ -126,6 +126,6 @@ class ExactlyOnceTest {
                 receipt.timeMillis(),
                 receipt.publisher(),
                 receipt.sequence(),
-                Digest.of(receipt.record()));
+                HexFormat.of().formatHex(receipt.record()));
     }
 }

@@ -1,11 +1,11 @@
 package org.tallystick.acceptance.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,10 +20,11 @@ import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
 
 /** P2, P3 and P6: two members with real keys lie, and no client is fooled or kept out. */
 class LiarsTest {
@@ -105,14 +106,19 @@ class LiarsTest {
             namesake.publishToEach(List.of(partition, partition));
             assertThat(namesake.library().id()).isNotEqualTo(genuine.library().id());
 
-            // These two are not recorded as sent, so the checker objects if either reaches the log.
+            // A rival member issues a credential in the first one's name. The message is not recorded as sent, so the
+            // checker objects if it reaches the log.
             var keys = PrivateKeys.generate(new SecureRandom());
             var issuedByARival = Credential.issue(
                     desk.roster().exchange(),
                     trial.exchange.authority(4),
                     new AppId(1, "customs-desk", keys.publicKeys()));
-            expectRefusal(trial, new Identity(desk.roster(), desk.credential(), keys), partition);
-            expectRefusal(trial, new Identity(desk.roster(), issuedByARival, keys), partition);
+            var impostor = new Identity(withAuthorityOf(4, 1, desk.roster()), issuedByARival, keys);
+            try (var client = trial.connect(impostor, ClientOptions.DEFAULT)) {
+                var publisher =
+                        client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(3)));
+                Wait.onFailure(publisher.send(OutgoingMessage.ofText(partition.topic(), "release container 4711")));
+            }
 
             Receipt second = Wait.on(genuine.send(partition).receipt());
             assertThat(second.sequence()).isEqualTo(1);
@@ -121,15 +127,17 @@ class LiarsTest {
         }
     }
 
-    private static void expectRefusal(Trial trial, Identity impostor, TopicPartition partition) {
-        assertThatThrownBy(() -> {
-                    try (var client = trial.connect(impostor, ClientOptions.DEFAULT)) {
-                        var publisher = client.newPublisher(
-                                PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)));
-                        throw Wait.onFailure(
-                                publisher.send(OutgoingMessage.ofText(partition.topic(), "release container 4711")));
-                    }
-                })
-                .isInstanceOfAny(ClientException.class, IllegalArgumentException.class);
+    /** The library checks its own credential first, so the impostor gives it a roster under which that passes. */
+    private static Roster withAuthorityOf(int rival, int victim, Roster roster) {
+        var members = new ArrayList<>(roster.members());
+        members.set(
+                victim,
+                new Member(
+                        roster.memberName(victim), roster.members().get(rival).authority()));
+        members.set(
+                rival,
+                new Member(
+                        roster.memberName(rival), roster.members().get(victim).authority()));
+        return new Roster(roster.exchange(), roster.name(), roster.epoch(), members, roster.groups());
     }
 }

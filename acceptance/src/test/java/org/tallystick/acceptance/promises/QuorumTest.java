@@ -3,7 +3,6 @@ package org.tallystick.acceptance.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,7 +17,6 @@ import org.tallystick.client.model.TopicPartition;
 
 /** P5: without a quorum nothing is acknowledged, and what was committed stays readable. */
 class QuorumTest {
-    private static final Duration REFUSAL_WATCH = Duration.ofSeconds(3);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -31,7 +29,7 @@ class QuorumTest {
             var hasty = trial.publisher(
                     trial.newApp(5),
                     ClientOptions.DEFAULT,
-                    PublisherOptions.DEFAULT.withDeliveryTimeout(REFUSAL_WATCH));
+                    PublisherOptions.DEFAULT.withDeliveryTimeout(Wait.REFUSAL_WATCH));
             Trial.Episode twoDown;
             try (var load = Load.start(trial, partitions)) {
                 load.awaitProgress();
@@ -78,7 +76,7 @@ class QuorumTest {
                     var waiting = onEachSide.stream()
                             .flatMap(publisher -> publisher.sendToEach(partitions).stream())
                             .toList();
-                    Wait.pass(REFUSAL_WATCH);
+                    Wait.pass(Wait.REFUSAL_WATCH);
                     assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
                 });
                 load.awaitProgress();

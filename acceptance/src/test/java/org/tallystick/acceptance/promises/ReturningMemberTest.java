@@ -30,7 +30,7 @@ class ReturningMemberTest {
 
             var wipe = trial.begin(Fault.WIPE, RETURNING);
             publish(publisher, partitions, 20);
-            questionItWhileItReturns(trial, publisher, partitions, wipe::close);
+            returnAsTheFifth(trial, publisher, partitions, wipe);
             expectItToVote(trial, publisher, partitions);
         }
     }
@@ -52,7 +52,8 @@ class ReturningMemberTest {
             var down = trial.begin(Fault.CRASH, RETURNING);
             restore(backup, data);
             publish(publisher, partitions, 20);
-            questionItWhileItReturns(trial, publisher, partitions, down::close);
+            returnAsTheFifth(trial, publisher, partitions, down);
+            publishWithoutTwoOthers(trial, publisher, partitions);
 
             // Once more, but now it can reach no peer: it serves what it holds, and says that this may be stale.
             var cutOff = trial.begin(Fault.ISOLATE, RETURNING);
@@ -64,20 +65,30 @@ class ReturningMemberTest {
                 reader.awaitOffsets(inBackup);
                 assertThat(reader.notMarkedStale).hasValue(0);
             }
-            questionItWhileItReturns(trial, publisher, partitions, cutOff::close);
+            questionItWhileItReturns(trial, publisher, cutOff);
             expectItToVote(trial, publisher, partitions);
         }
     }
 
+    /** With two others down, its vote would make a quorum. It has forgotten earlier votes, so it must withhold it. */
+    private static void returnAsTheFifth(
+            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Trial.Episode absence) {
+        trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
+            questionItWhileItReturns(trial, publisher, absence);
+            var waiting = publisher.sendToEach(partitions);
+            Wait.pass(Wait.REFUSAL_WATCH);
+            assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
+        });
+        publisher.awaitAnswers();
+    }
+
     /** Keeps asking the member alone what it holds, from before it returns until it has answered in full. */
-    private static void questionItWhileItReturns(
-            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Runnable letItReturn) {
+    private static void questionItWhileItReturns(Trial trial, RecordedPublisher publisher, Trial.Episode absence) {
         var ends = trial.acknowledgedEnds();
         try (var examiner = new Examiner(trial, RETURNING, publisher.app(), ends)) {
-            letItReturn.run();
+            absence.close();
             examiner.awaitCompleteAnswers();
         }
-        publisher.publishToEach(partitions);
     }
 
     private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions)

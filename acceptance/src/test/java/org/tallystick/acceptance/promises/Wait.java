@@ -13,6 +13,9 @@ import org.tallystick.client.model.ClientException;
 final class Wait {
     static final Duration LIMIT = Duration.ofSeconds(180);
 
+    /** How long a test watches to see that nothing happens. */
+    static final Duration REFUSAL_WATCH = Duration.ofSeconds(3);
+
     private Wait() {}
 
     static void until(String what, BooleanSupplier condition) {
