@@ -30,6 +30,9 @@ final class Feed implements Traffic {
     /** Bounds what a member may have on its way, plus what waits for a paused application. */
     private static final int WINDOW_BYTES = 4 * Limits.MIB;
 
+    /** A node still sends the few reads that it had begun when the credit ran out. */
+    private static final int MAX_OVERDRAFTS = 8;
+
     private static final long RETRY_MICROS = 200 * Agenda.MILLIS;
 
     /** A member may lag a moment behind the one that a new topic was learnt from. */
@@ -228,8 +231,8 @@ final class Feed implements Traffic {
     }
 
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
-        // The client counts a grant before the member does, and a delivery after, so an honest member always passes.
-        InvalidProofException.check(from.creditBytes > 0, "it delivers more than it was asked for");
+        from.overdrafts = from.creditBytes > 0 ? 0 : from.overdrafts + 1;
+        InvalidProofException.check(from.overdrafts <= MAX_OVERDRAFTS, "it delivers more than it was asked for");
         from.creditBytes -= range.sizeBytes();
         if (from.creditBytes <= WINDOW_BYTES / 2) {
             subscribe.request();

@@ -32,6 +32,9 @@ final class Link implements Network.Receiver {
     /** How many more bytes the node may deliver, as far as the client has seen. */
     long creditBytes;
 
+    /** Ranges delivered since the credit ran out. */
+    int overdrafts;
+
     private final Context context;
     private final Route route;
     private final Network.Connection connection;
