@@ -1,0 +1,120 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
+
+/** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
+final class CertifiedLog {
+    static final int MEMBERS = 7;
+
+    final Roster roster;
+    final Catalog catalog;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<SigningKey> authorities = new ArrayList<>();
+    private final List<PrivateKeys> nodeKeys = new ArrayList<>();
+    private final Map<Integer, List<CertifiedRange>> ranges = new TreeMap<>();
+
+    CertifiedLog() {
+        var members = new ArrayList<Member>();
+        var nodes = new ArrayList<NodeEntry>();
+        for (int member = 0; member < MEMBERS; member++) {
+            authorities.add(SigningKey.generate(random));
+            nodeKeys.add(PrivateKeys.generate(random));
+            members.add(new Member("member-" + member, authorities.get(member).verifyingKey()));
+            var address = new Address("localhost", 1 + member);
+            nodes.add(new NodeEntry(nodeKeys.get(member).publicKeys(), address, address));
+        }
+        roster = Roster.founding("test", members, List.of(new Group(nodes)));
+        catalog = new Catalog(roster);
+    }
+
+    Identity newApp(String name) {
+        PrivateKeys keys = PrivateKeys.generate(random);
+        var app = new AppId(0, name, keys.publicKeys());
+        return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    /** One range for each batch. */
+    List<CertifiedRange> of(int partition) {
+        return ranges.computeIfAbsent(partition, ignored -> new ArrayList<>());
+    }
+
+    List<Slice> slices(int partition) {
+        return of(partition).stream()
+                .map(range -> range.first().slices().get(0))
+                .toList();
+    }
+
+    Optional<ToClient.Logged> lastLogged(SliceHeader like, Predicate<SliceHeader> wanted) {
+        return lastLogged(
+                like.partition(), header -> header.publisher().equals(like.publisher()) && wanted.test(header));
+    }
+
+    Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
+        return of(partition).stream()
+                .filter(range -> wanted.test(range.first().slices().get(0).header()))
+                .reduce((earlier, later) -> later)
+                .map(range -> ToClient.Logged.of(range, 0, 0));
+    }
+
+    CertifiedRange append(Slice slice, long timeMillis) {
+        CertifiedRange range = certify(slice, timeMillis, roster.group(0).quorum());
+        of(range.partition()).add(range);
+        if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
+            catalog.apply(range.first());
+        }
+        return range;
+    }
+
+    /** The batch that would come next, signed by so many members. */
+    CertifiedRange certify(Slice slice, long timeMillis, int signers) {
+        int partition = slice.header().partition();
+        List<CertifiedRange> earlier = of(partition);
+        ChainHead parent = earlier.isEmpty()
+                ? ChainHead.genesis(roster.exchange(), partition)
+                : earlier.get(earlier.size() - 1).last().head();
+        Batch batch = Batch.after(parent, 0, 0, timeMillis, 0, List.of(slice));
+        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+        var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
+        var votes = new ArrayList<SignedVote>();
+        for (int signer = 0; signer < signers; signer++) {
+            Signature signature =
+                    nodeKeys.get(signer).signing().sign(Endorsement.message(roster, 0, signer, 1, envelope.root()));
+            votes.add(new SignedVote(LeafSet.ALL, new Endorsement(signer, envelope.path(0), signature)));
+        }
+        return new CertifiedRange(
+                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(0, batch), bundle.pathOf(0), votes));
+    }
+}

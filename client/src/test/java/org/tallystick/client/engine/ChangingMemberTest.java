@@ -1,0 +1,224 @@
+package org.tallystick.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.HOME;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
+import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
+import static org.tallystick.client.engine.ScriptedExchange.text;
+
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+/** The times here are simulated, so they are the same on any machine. */
+class ChangingMemberTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+
+    private PublisherEngine connectedPublisher() {
+        PublisherEngine publisher = app.publisher();
+        exchange.await(publisher.send(text("first")));
+        return publisher;
+    }
+
+    private void startTailing() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+    }
+
+    @Test
+    void aPublisherLeavesADeadHomeAndComesBack() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.home().crashes();
+        assertThat(exchange.runUntil(publisher.send(text("second"))::isDone)).isLessThan(100);
+        int refuge = app.member;
+
+        exchange.home().isDown = false;
+        exchange.runFor(20_000);
+        exchange.await(publisher.send(text("third")));
+        exchange.runFor(1_000);
+
+        assertThat(app.member).isEqualTo(HOME);
+        assertThat(app.reasons()).containsExactly("0 DOWN", refuge + " RETURNING_HOME");
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aPublisherLeavesAFrozenMemberInAboutASecond() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.runFor(60_000);
+        exchange.home().isFrozen = true;
+
+        assertThat(exchange.runUntil(publisher.send(text("second"))::isDone)).isLessThan(1_100);
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
+    }
+
+    @Test
+    void aSubscriberLeavesAFrozenMemberInAboutASecond() {
+        startTailing();
+        exchange.home().isFrozen = true;
+        exchange.write(FIRST_ID, "news");
+
+        assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_100);
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
+    }
+
+    @Test
+    void aClientThatStartsWhileItsHomeIsFrozenGoesElsewhere() {
+        exchange.home().isFrozen = true;
+
+        assertThat(exchange.runUntil(app.publisher().send(text("a"))::isDone)).isLessThan(1_100);
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
+    }
+
+    @Test
+    void aPublisherLeavesAMemberThatCensorsOnePartition() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.home().answersInstead = slice -> slice.header().partition() == FIRST_ID ? new ToClient.Pong(0) : null;
+
+        var censored = publisher.send(text("second"));
+        for (int i = 0; i < 100 && !censored.isDone(); i++) {
+            exchange.runFor(100);
+            publisher.send(text("other").withPartition(1));
+        }
+
+        assertThat(censored).isCompleted();
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
+    void aMemberThatIsCatchingUpOrCutOffIsPassedOver() {
+        exchange.home().becomes(Standing.CATCHING_UP);
+        PublisherEngine publisher = connectedPublisher();
+        int second = app.member;
+        exchange.nodes.get(second).becomes(Standing.CUT_OFF);
+
+        assertThat(exchange.runUntil(publisher.send(text("second"))::isDone)).isLessThan(200);
+        assertThat(app.reasons()).containsExactly("0 CATCHING_UP", second + " CUT_OFF");
+    }
+
+    @Test
+    void aProvenLiarIsNotGoneBackTo() {
+        startTailing();
+        exchange.home()
+                .sessions
+                .get(0)
+                .say(new ToClient.Deliver(
+                        exchange.log.certify(exchange.sliceOf(FIRST_ID, List.of(new byte[1])), 0, 2)));
+        exchange.runFor(600_000);
+
+        assertThat(app.reasons()).containsExactly("0 LYING");
+        assertThat(exchange.home().connectionsAccepted).isEqualTo(1);
+    }
+
+    @Test
+    void withholdingOnePartitionIsNoticedEvenIfAWitnessColludes() {
+        startTailing();
+        exchange.nodes.stream()
+                .filter(node -> !node.sessions.isEmpty())
+                .limit(2)
+                .forEach(node -> node.hidesNewBatchesOf(FIRST_ID));
+        exchange.write(FIRST_ID, "hidden");
+
+        for (int i = 0; i < 50 && !app.texts().contains("hidden"); i++) {
+            exchange.write(SECOND_ID, "other");
+            exchange.runFor(100);
+        }
+
+        assertThat(app.texts()).contains("hidden");
+        assertThat(app.reasons()).startsWith("0 STALE");
+    }
+
+    @Test
+    void unprovenClaimsNeverDriveASubscriberFromAnHonestMember() {
+        int[] lies = {0};
+        exchange.nodes
+                .subList(1, 7)
+                .forEach(node -> node.says = message -> {
+                    if (message instanceof ToClient.Heads heads) {
+                        lies[0]++;
+                        return new ToClient.Heads(heads.id(), List.of(new PartitionHeight(FIRST_ID, 1_000_000)));
+                    }
+                    return message;
+                });
+        startTailing();
+        for (int i = 0; i < 100; i++) {
+            exchange.write(FIRST_ID, "news");
+            exchange.runFor(150);
+        }
+
+        assertThat(lies[0]).isGreaterThan(10);
+        assertThat(app.changes).isEmpty();
+        assertThat(app.messages).hasSize(100);
+    }
+
+    @Test
+    void oneMemberAloneIsReadFromAndMarkedPossiblyStale() {
+        exchange.write(FIRST_ID, "old");
+        exchange.nodes.forEach(node -> node.isDown = true);
+        exchange.nodes.get(5).isDown = false;
+        exchange.nodes.get(5).becomes(Standing.CUT_OFF);
+        startTailing();
+
+        assertThat(app.texts()).containsExactly("old");
+        assertThat(app.messages.get(0).possiblyStale()).isTrue();
+        assertThat(app.messages.get(0).sourceMember()).isEqualTo(5);
+    }
+
+    @Test
+    void aLostQuorumCausesNoStormAndEndsAtOnce() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.nodes.forEach(node -> node.becomes(Standing.CUT_OFF));
+        var waiting = publisher.send(text("second"));
+        exchange.runFor(60_000);
+        assertThat(exchange.connectionsAccepted()).isLessThan(12);
+        assertThat(app.member).isEqualTo(HOME);
+
+        exchange.nodes.forEach(node -> node.becomes(Standing.CURRENT));
+        assertThat(exchange.runUntil(waiting::isDone)).isLessThan(10);
+    }
+
+    @Test
+    void aStuckLeaderCausesNoStorm() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.isOrdering = false;
+        var waiting = publisher.send(text("second"));
+        exchange.runFor(1_900);
+        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+        exchange.runFor(58_000);
+        assertThat(exchange.connectionsAccepted()).isLessThan(10);
+
+        exchange.isOrdering = true;
+        assertThat(exchange.await(waiting).offset()).isEqualTo(1);
+    }
+
+    @Test
+    void afterABlackoutItIsBackWithinTwoSeconds() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        var waiting = publisher.send(text("second"));
+        exchange.runFor(45_000);
+        exchange.nodes.forEach(node -> node.isDown = false);
+
+        assertThat(exchange.runUntil(waiting::isDone)).isLessThan(2_000);
+    }
+
+    @Test
+    void aDeadMembersClientsSpreadOverTheOthers() {
+        exchange.home().crashes();
+        var members = new TreeSet<Integer>();
+        for (int i = 0; i < 30; i++) {
+            App other = exchange.app();
+            exchange.await(other.engine.topic(TOPIC));
+            members.add(other.member);
+        }
+
+        assertThat(members).containsExactly(1, 2, 3, 4, 5, 6);
+    }
+}

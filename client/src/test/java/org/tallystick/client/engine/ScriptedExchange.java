@@ -1,0 +1,256 @@
+package org.tallystick.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.client.model.MemberListener;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
+
+/** Seven scripted members and any number of real client engines, in simulated time. It has one topic to begin with. */
+final class ScriptedExchange {
+    static final String TOPIC = "releases";
+    static final TopicPartition FIRST = new TopicPartition(TOPIC, 0);
+    static final TopicPartition SECOND = new TopicPartition(TOPIC, 1);
+    static final int FIRST_ID = 1;
+    static final int SECOND_ID = 2;
+    static final int HOME = 0;
+
+    private static final long HOP_MICROS = 500;
+    private static final long GIVE_UP_MICROS = 120 * Agenda.SECONDS;
+
+    private record Event(long atMicros, long order, Runnable task) {}
+
+    final CertifiedLog log = new CertifiedLog();
+    final List<ScriptedNode> nodes = new ArrayList<>();
+
+    /** False while the leaders order nothing, through no fault of the members that clients talk to. */
+    boolean isOrdering = true;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
+    private final List<App> apps = new ArrayList<>();
+    private final Identity author = log.newApp("author");
+    private long nowMicros;
+    private long eventsMade;
+
+    ScriptedExchange() {
+        for (int member = 0; member < CertifiedLog.MEMBERS; member++) {
+            nodes.add(new ScriptedNode(this));
+        }
+        createTopic(TOPIC, 2);
+    }
+
+    /** A process with one client. */
+    final class App implements MemberListener, MessageHandler {
+        final Identity identity;
+        final ClientEngine engine;
+        final List<MemberChange> changes = new ArrayList<>();
+        final List<Message> messages = new ArrayList<>();
+        final List<ClientException> errors = new ArrayList<>();
+        int member = -1;
+        long wakeAtMicros;
+
+        private App(Identity identity, ClientOptions options) {
+            this.identity = identity;
+            Network network = (group, target, receiver) ->
+                    nodes.get(target).accept(call -> afterOneHop(() -> call.accept(receiver)));
+            engine = new ClientEngine(identity, options.withListener(this), network, new SplittableRandom(apps.size()));
+            engine.setTime(nowMicros, wallMillis());
+            apps.add(this);
+        }
+
+        PublisherEngine publisher() {
+            return engine.newPublisher(PublisherOptions.DEFAULT);
+        }
+
+        SubscriberEngine subscriber() {
+            return engine.newSubscriber(this);
+        }
+
+        List<String> texts() {
+            return messages.stream().map(Message::text).toList();
+        }
+
+        List<String> reasons() {
+            return changes.stream()
+                    .map(change -> change.member() + " " + change.reason())
+                    .toList();
+        }
+
+        @Override
+        public void onLeft(MemberChange change) {
+            changes.add(change);
+        }
+
+        @Override
+        public void onUsing(int group, int used, Standing standing) {
+            member = used;
+        }
+
+        @Override
+        public void onMessage(Message message) {
+            messages.add(message);
+        }
+
+        @Override
+        public void onError(ClientException error) {
+            errors.add(error);
+        }
+    }
+
+    App app() {
+        return app(ClientOptions.DEFAULT);
+    }
+
+    App app(ClientOptions options) {
+        return new App(log.newApp("app-" + apps.size()), options);
+    }
+
+    /** Another process of the same app, started later. The first keeps running unless it is closed. */
+    App secondProcessOf(App first, ClientOptions options) {
+        runFor(5);
+        return new App(first.identity, options);
+    }
+
+    ScriptedNode home() {
+        return nodes.get(HOME);
+    }
+
+    static OutgoingMessage text(String value) {
+        return OutgoingMessage.ofText(TOPIC, value).withPartition(0);
+    }
+
+    void createTopic(String name, int partitions) {
+        write(Catalog.GOVERNANCE_PARTITION, List.of(new CreateTopic(name, partitions).encode()));
+    }
+
+    /** Logs one batch of somebody else's messages. */
+    void write(int partition, String... texts) {
+        write(
+                partition,
+                Arrays.stream(texts)
+                        .map(value -> text(value).content().encode(Compression.NONE))
+                        .toList());
+    }
+
+    void write(int partition, List<byte[]> records) {
+        assertThat(offer(sliceOf(partition, records))).isTrue();
+    }
+
+    Slice sliceOf(int partition, List<byte[]> bodies) {
+        var publisher = new PublisherId(author.credential().app(), 0);
+        long sequence = log.lastLogged(partition, header -> header.publisher().equals(publisher))
+                .map(logged -> logged.proof().header().nextSequence())
+                .orElse(0L);
+        Records records = Records.of(bodies);
+        var header = new SliceHeader(publisher, partition, 1, sequence, records.count(), records.root());
+        List<Authorship> shares =
+                Authorship.sign(log.roster.exchange(), author.keys().signing(), List.of(header));
+        return new Slice(header, shares.get(0), records);
+    }
+
+    /** Logs the slice if the sequence rule allows. */
+    boolean offer(Slice slice) {
+        SliceHeader header = slice.header();
+        SliceHeader last = log.lastLogged(header, any -> true)
+                .map(logged -> logged.proof().header())
+                .orElse(null);
+        boolean follows = last == null
+                ? header.firstSequence() == 0
+                : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
+        if (follows && isOrdering) {
+            CertifiedRange range = log.append(slice, wallMillis());
+            nodes.forEach(node -> node.onCertified(range));
+        }
+        return follows && isOrdering;
+    }
+
+    List<String> loggedTexts(int partition) {
+        return log.slices(partition).stream()
+                .flatMap(slice -> slice.records().toList().stream())
+                .map(record ->
+                        new String(Objects.requireNonNull(Content.decode(record).value()), StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    int connectionsAccepted() {
+        return nodes.stream().mapToInt(node -> node.connectionsAccepted).sum();
+    }
+
+    void afterOneHop(Runnable task) {
+        events.add(new Event(nowMicros + HOP_MICROS, eventsMade++, task));
+    }
+
+    private long wallMillis() {
+        return 1_800_000_000_000L + nowMicros / Agenda.MILLIS;
+    }
+
+    void runFor(long millis) {
+        run(() -> false, nowMicros + millis * Agenda.MILLIS);
+    }
+
+    /** Returns how many milliseconds it took. */
+    long runUntil(BooleanSupplier condition) {
+        long startMicros = nowMicros;
+        run(condition, nowMicros + GIVE_UP_MICROS);
+        assertThat(condition.getAsBoolean()).as("reached in two minutes").isTrue();
+        return (nowMicros - startMicros) / Agenda.MILLIS;
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        runUntil(future::isDone);
+        return future.join();
+    }
+
+    ClientException failureOf(CompletableFuture<?> future) {
+        Throwable error = await(future.handle((value, thrown) -> Optional.ofNullable(thrown)))
+                .orElseThrow(() -> new AssertionError("It succeeded with " + future.join()));
+        return (ClientException) error;
+    }
+
+    private void run(BooleanSupplier isDone, long endMicros) {
+        while (true) {
+            long nextMicros = endMicros;
+            for (App app : apps) {
+                app.wakeAtMicros = app.engine.finishTurn();
+                nextMicros = Math.min(nextMicros, app.wakeAtMicros);
+            }
+            if (isDone.getAsBoolean() || nowMicros == endMicros) {
+                return;
+            }
+            nowMicros = events.isEmpty() ? nextMicros : Math.min(nextMicros, events.element().atMicros);
+            apps.forEach(app -> app.engine.setTime(nowMicros, wallMillis()));
+            while (!events.isEmpty() && events.element().atMicros == nowMicros) {
+                events.remove().task.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** A member that serves the true log, through filters with which a test makes it lie. */
+final class ScriptedNode {
+    interface Filter<T> {
+        /** Null drops the message. */
+        @Nullable
+        T apply(T message);
+    }
+
+    final List<Session> sessions = new ArrayList<>();
+    final List<Submission> received = new ArrayList<>();
+    Filter<ToNode> hears = message -> message;
+    Filter<ToClient> says = message -> message;
+    Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
+    boolean isDown;
+    boolean isFrozen;
+    int connectionsAccepted;
+
+    private final ScriptedExchange exchange;
+    private final CertifiedLog log;
+    private final Map<Integer, Integer> pretendedHeights = new TreeMap<>();
+    private Standing standing = Standing.CURRENT;
+
+    ScriptedNode(ScriptedExchange exchange) {
+        this.exchange = exchange;
+        this.log = exchange.log;
+    }
+
+    void becomes(Standing next) {
+        standing = next;
+        sessions.forEach(session -> session.say(new ToClient.StandingIs(next)));
+    }
+
+    void crashes() {
+        isDown = true;
+        List.copyOf(sessions).forEach(Session::breaks);
+    }
+
+    void hidesNewBatchesOf(int partition) {
+        pretendedHeights.put(partition, log.of(partition).size());
+    }
+
+    private int heightOf(int partition) {
+        return pretendedHeights.getOrDefault(partition, log.of(partition).size());
+    }
+
+    Network.Connection accept(Consumer<Consumer<Network.Receiver>> toClient) {
+        var session = new Session(toClient);
+        if (isDown) {
+            session.breaks();
+        } else {
+            connectionsAccepted++;
+            sessions.add(session);
+            session.say(new ToClient.StandingIs(standing));
+        }
+        return session;
+    }
+
+    void onCertified(CertifiedRange range) {
+        for (Session session : sessions) {
+            if (session.publishers.contains(
+                    range.first().slices().get(0).header().publisher())) {
+                session.say(ToClient.Logged.of(range, 0, 0));
+            }
+            session.deliver();
+        }
+    }
+
+    final class Session implements Network.Connection {
+        private final Consumer<Consumer<Network.Receiver>> toClient;
+        private final Set<PublisherId> publishers = new HashSet<>();
+        private final Map<Integer, Integer> heights = new TreeMap<>();
+        private long creditBytes;
+
+        Session(Consumer<Consumer<Network.Receiver>> toClient) {
+            this.toClient = toClient;
+        }
+
+        @Override
+        public void send(ToNode sent) {
+            exchange.afterOneHop(() -> {
+                ToNode request = isFrozen || !sessions.contains(this) ? null : hears.apply(sent);
+                if (request != null) {
+                    answer(ByteReader.decode(request.encode(), ToNode::read));
+                    deliver();
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            exchange.afterOneHop(() -> sessions.remove(this));
+        }
+
+        void breaks() {
+            sessions.remove(this);
+            toClient.accept(receiver -> receiver.onClosed("connection refused"));
+        }
+
+        void say(ToClient truth) {
+            ToClient message = isFrozen ? null : says.apply(truth);
+            if (message != null) {
+                toClient.accept(receiver -> receiver.onMessage(ByteReader.decode(message.encode(), ToClient::read)));
+            }
+        }
+
+        private void answer(ToNode request) {
+            if (request instanceof ToNode.Publish publish) {
+                received.addAll(publish.submissions());
+                publish.submissions().forEach(submission -> take(submission.slice()));
+            } else if (request instanceof ToNode.Subscribe subscribe) {
+                say(new ToClient.Subscribed(subscribe.id()));
+                subscribe.after().forEach(after -> heights.put(after.partition(), (int) after.height()));
+            } else if (request instanceof ToNode.Unsubscribe unsubscribe) {
+                unsubscribe.partitions().forEach(heights::remove);
+            } else if (request instanceof ToNode.Credit credit) {
+                creditBytes += credit.bytes();
+            } else if (request instanceof ToNode.Ping ping) {
+                say(new ToClient.Pong(ping.id()));
+            } else if (request instanceof ToNode.HeadQuery query) {
+                say(new ToClient.Heads(
+                        query.id(),
+                        query.partitions().stream()
+                                .map(partition -> new PartitionHeight(partition, heightOf(partition)))
+                                .toList()));
+            } else if (request instanceof ToNode.HeadProofQuery query) {
+                int height = heightOf(query.partition());
+                CertifiedHeader proof = height == 0
+                        ? null
+                        : CertifiedHeader.of(log.of(query.partition()).get(height - 1), 0);
+                say(new ToClient.HeadProof(query.id(), query.partition(), proof));
+            } else if (request instanceof ToNode.Locate query) {
+                long before = log.of(query.partition()).stream()
+                        .filter(range -> range.last().head().nextOffset() <= query.offset())
+                        .count();
+                say(new ToClient.Located(query.id(), query.partition(), before + 1));
+            } else if (request instanceof ToNode.SequenceQuery query) {
+                SliceProof latest = log.lastLogged(
+                                query.partition(), header -> header.publisher().equals(query.publisher()))
+                        .map(ToClient.Logged::proof)
+                        .orElse(null);
+                say(new ToClient.Latest(query.id(), query.partition(), latest));
+            }
+        }
+
+        private void take(Slice slice) {
+            SliceHeader header = slice.header();
+            publishers.add(header.publisher());
+            ToClient lie = answersInstead.apply(slice);
+            Optional<ToClient.Logged> latest = log.lastLogged(header, any -> true);
+            if (lie != null) {
+                say(lie);
+            } else if (standing != Standing.CURRENT) {
+                say(ToClient.Refused.of(header, Refusal.UNAVAILABLE));
+            } else if (!exchange.offer(slice) && exchange.isOrdering) {
+                long next = latest.map(logged -> logged.proof().header().nextSequence())
+                        .orElse(0L);
+                if (header.firstSequence() > next) {
+                    say(ToClient.Refused.of(header, Refusal.SEQUENCE_GAP));
+                }
+                log.lastLogged(header, other -> other.firstSequence() <= header.firstSequence())
+                        .ifPresent(this::say);
+                latest.ifPresent(this::say);
+            }
+        }
+
+        private void deliver() {
+            heights.replaceAll((partition, from) -> {
+                boolean isFree = partition == Catalog.GOVERNANCE_PARTITION;
+                int height = from;
+                while (height < heightOf(partition) && (isFree || creditBytes > 0)) {
+                    CertifiedRange range = log.of(partition).get(height++);
+                    creditBytes -= isFree ? 0 : range.sizeBytes();
+                    say(new ToClient.Deliver(range));
+                }
+                return height;
+            });
+        }
+    }
+}
