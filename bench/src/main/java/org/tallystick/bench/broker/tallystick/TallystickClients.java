@@ -19,7 +19,6 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.transport.config.ClientProfile;
 
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
 final class TallystickClients implements Clients {
@@ -44,10 +43,7 @@ final class TallystickClients implements Clients {
     }
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
-        ClientProfile profile = exchange.issue(identity.home(), identity.name());
-        return runtime.connect(
-                new org.tallystick.client.engine.Identity(profile.roster(), profile.credential(), profile.keys()),
-                chosen);
+        return runtime.connect(exchange.issue(identity.home(), identity.name()), chosen);
     }
 
     @Override
