@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -9,6 +10,7 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
 
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
 final class CatchUp {
@@ -57,12 +59,20 @@ final class CatchUp {
 
     void onReply(Peer peer, HistoryReply reply) {
         boolean helped = false;
+        var starts = new HashMap<Integer, LogStart>();
+        reply.starts().forEach(start -> starts.put(start.trim().partition(), start));
         for (CertifiedRange range : reply.ranges()) {
             Partition partition = partitions.get(range.partition());
-            if (partition != null
-                    && range.last().height() > partition.certifiedHeight()
-                    && !context.outbox.isBacklogged()) {
-                helped |= settlement.adopt(partition, range.certificate(), range.batches());
+            if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {
+                LogStart start = starts.get(partition.id);
+                if (settlement.adopt(partition, range.certificate(), range.batches())) {
+                    helped = true;
+                } else if (start != null
+                        && start.snapshot().height() > partition.certifiedHeight()
+                        && start.snapshot().head().isFollowedBy(range.first().header())) {
+                    settlement.skipTo(partition, start, range);
+                    helped = true;
+                }
                 // To the back of the line, so that a long partition does not starve the others.
                 Peer.Claim claim = peer.claims.get(partition.id);
                 if (claim != null) {
@@ -110,7 +120,7 @@ final class CatchUp {
     private void fetch() {
         List<Peer> others = peers.others();
         firstToAsk = (firstToAsk + 1) % others.size();
-        for (int i = 0; i < others.size() && !context.outbox.isBacklogged(); i++) {
+        for (int i = 0; i < others.size() && context.canStoreBatches(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
             if (peers.isAlive(peer.member) && context.now >= sources.get(peer.member).busyUntil) {
                 fetchFrom(peer);

@@ -6,19 +6,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 
 /** One partition's batches at one replica: the certified head, and those above it that are not settled yet. */
 final class Chain {
+    private final Retention retention;
     private ChainHead certified;
+    private LogSummary summary;
     private final Map<PublisherId, SequenceState> certifiedSequences;
 
     /** Every uncertified batch on the disk. Those of abandoned views stay, as a later view may inherit them. */
@@ -29,11 +37,23 @@ final class Chain {
 
     private final Map<PublisherId, SequenceState> backedSequences = new HashMap<>();
     private long backedBytes;
+    private int backedNewPublishers;
 
-    Chain(ChainHead certified, Map<PublisherId, SequenceState> sequences, List<Batch> held) {
+    Chain(
+            Retention retention,
+            ChainHead certified,
+            LogSummary summary,
+            Map<PublisherId, SequenceState> sequences,
+            List<Batch> held) {
+        this.retention = retention;
+        this.summary = summary.copy();
         this.certified = certified;
         this.certifiedSequences = new HashMap<>(sequences);
         held.forEach(this::hold);
+    }
+
+    Retention retention() {
+        return retention;
     }
 
     ChainHead certified() {
@@ -63,17 +83,53 @@ final class Chain {
         return state != null ? state : certifiedSequence(publisher);
     }
 
+    /** How many more publishers the partition has room for after the tip. */
+    int roomForPublishers() {
+        return Limits.MAX_PUBLISHERS_PER_PARTITION - certifiedSequences.size() - backedNewPublishers;
+    }
+
+    boolean isFullFor(PublisherId publisher) {
+        return certifiedSequences.size() >= Limits.MAX_PUBLISHERS_PER_PARTITION
+                && !certifiedSequences.containsKey(publisher);
+    }
+
     /** True if each slice is its publisher's next, were the batch added at the tip. */
     boolean isInSequence(Batch batch) {
         var inBatch = new HashMap<PublisherId, SequenceState>();
+        int room = roomForPublishers();
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             SequenceState before = inBatch.put(header.publisher(), SequenceState.after(header));
             if (!(before != null ? before : sequenceAtTip(header.publisher())).isFollowedBy(header)) {
                 return false;
             }
+            room -= header.firstSequence() == 0 ? 1 : 0;
         }
-        return true;
+        return room >= 0;
+    }
+
+    long checkpointDueAtMillis() {
+        return summary.checkpointDueAtMillis(retention);
+    }
+
+    boolean backsCheckpoint() {
+        return backed.stream().anyMatch(batch -> batch.checkpoint() != null);
+    }
+
+    LogSummary summaryAtTip() {
+        LogSummary atTip = summary.copy();
+        backed.forEach(batch -> atTip.add(batch, retention, _ -> {}));
+        return atTip;
+    }
+
+    /** The one checkpoint that may follow the tip with this time. */
+    Checkpoint checkpointAt(long timeMillis) {
+        var states = new HashMap<>(certifiedSequences);
+        states.putAll(backedSequences);
+        var entries = new ArrayList<SequenceEntry>(states.size());
+        states.forEach(
+                (publisher, state) -> entries.add(new SequenceEntry(publisher, state.session(), state.nextSequence())));
+        return summaryAtTip().checkpointAt(timeMillis, tip(), new SequenceTree(entries), retention);
     }
 
     /** Returns false if it was held already. */
@@ -120,6 +176,7 @@ final class Chain {
         backedBytes += next.sizeBytes();
         for (Slice slice : next.slices()) {
             backedSequences.put(slice.header().publisher(), SequenceState.after(slice.header()));
+            backedNewPublishers += slice.header().firstSequence() == 0 ? 1 : 0;
         }
     }
 
@@ -127,15 +184,27 @@ final class Chain {
         backed.clear();
         backedSequences.clear();
         backedBytes = 0;
+        backedNewPublishers = 0;
         path.forEach(this::back);
+    }
+
+    /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
+    void skipTo(LogStart start) {
+        certified = start.snapshot().head();
+        summary = LogSummary.at(start);
+        certifiedSequences.clear();
+        start.sequences().forEach(entry -> certifiedSequences.put(entry.publisher(), SequenceState.of(entry)));
+        backOnly(List.of());
+        held.values().removeIf(batch -> batch.height() <= certified.height());
     }
 
     /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
     void certify(List<Batch> path) {
         for (Batch batch : path) {
             Batch mine = backed.pollFirst();
-            if (mine != null && mine.hash().equals(batch.hash())) {
-                backedBytes -= mine.sizeBytes();
+            boolean wasBacked = mine != null && mine.hash().equals(batch.hash());
+            if (wasBacked) {
+                backedBytes -= batch.sizeBytes();
             } else {
                 backOnly(List.of());
             }
@@ -143,7 +212,9 @@ final class Chain {
                 SequenceState state = SequenceState.after(slice.header());
                 certifiedSequences.put(slice.header().publisher(), state);
                 backedSequences.remove(slice.header().publisher(), state);
+                backedNewPublishers -= wasBacked && slice.header().firstSequence() == 0 ? 1 : 0;
             }
+            summary.add(batch, retention, _ -> {});
             held.remove(batch.hash());
             certified = batch.head();
         }

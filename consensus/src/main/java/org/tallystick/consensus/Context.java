@@ -21,6 +21,8 @@ final class Context {
     /** False until enough peers have said that this disk is not an old one. */
     boolean isDiskVouchedFor;
 
+    DiskSpace diskSpace = DiskSpace.ENOUGH;
+
     long leaderChanges;
 
     /** The replica's parts do not call each other in circles. They note a change here, and it is followed up later. */
@@ -32,6 +34,11 @@ final class Context {
         this.boot = boot;
         this.effects = effects;
         this.outbox = new Outbox(boot, counter, effects);
+    }
+
+    /** False while the disk is too slow or too full. The replica catches up later. */
+    boolean canStoreBatches() {
+        return !outbox.isBacklogged() && diskSpace != DiskSpace.EXHAUSTED;
     }
 
     int self() {

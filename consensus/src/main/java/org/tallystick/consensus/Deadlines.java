@@ -63,13 +63,16 @@ final class Deadlines {
             if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
                 continue;
             }
-            if (requests.isNext(partition, backlog.first())) {
+            if (context.diskSpace != DiskSpace.ENOUGH) {
+                // The leader is probably out of room too, and the next would be.
+                backlog.restartTimer(context.now);
+            } else if (requests.isNext(partition, backlog.first())) {
                 if (context.since(backlog.pushedAt) >= allowed) {
                     requests.pushLate(partition, backlog);
                 }
                 isOverdue |= isLeaderDown || waited >= 2 * allowed;
             } else if (waited >= 2 * allowed) {
-                requests.giveUp(backlog);
+                requests.giveUp(partition, backlog);
                 backlogs.remove();
             }
         }
@@ -82,19 +85,12 @@ final class Deadlines {
         }
         if (isOverdue) {
             viewChanges.complain(partition);
-        } else if (needsRenewal(partition)) {
+        } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);
         }
     }
 
     private long waited(Partition partition, long since) {
         return context.since(Math.max(since, Math.max(partition.timers.leaderSince, peers.currentSince())));
-    }
-
-    /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
-    private boolean needsRenewal(Partition partition) {
-        return partition.leader() == context.self()
-                && !partition.mayPropose
-                && (partition.isStarted() || partition.timers.viewEnteredAt == Context.NEVER);
     }
 }

@@ -26,7 +26,8 @@ public interface Effects {
     void serveHistory(int member, HistoryQuery query);
 
     /**
-     * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order with no gaps, and
+     * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order, with a gap only
+     * where this replica has jumped to a trim point, and
      * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.
      */
     void certified(List<Batch> batches, Supplier<CertifiedRange> range);

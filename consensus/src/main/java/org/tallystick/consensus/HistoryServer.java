@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.Height;
@@ -10,6 +11,7 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
 
 /** Answers peers that are catching up. It reads the disk, so it runs away from the replica's thread. */
 public final class HistoryServer {
@@ -24,26 +26,40 @@ public final class HistoryServer {
         this.onDamage = onDamage;
     }
 
+    private record Part(CertifiedRange range, @Nullable LogStart start) {
+        int sizeBytes() {
+            return range.sizeBytes() + (start == null ? 0 : start.sizeBytes());
+        }
+    }
+
     public HistoryReply answer(HistoryQuery query) {
         var ranges = new ArrayList<CertifiedRange>();
+        var starts = new ArrayList<LogStart>();
         int bytes = 0;
         for (Height after : query.after()) {
-            CertifiedRange range = read(after).orElse(null);
-            if (range == null) {
+            Part part = read(after.partition(), after.height()).orElse(null);
+            if (part == null) {
                 continue;
             }
-            bytes += range.sizeBytes();
+            bytes += part.sizeBytes();
             if (bytes > REPLY_BYTES && !ranges.isEmpty()) {
                 break;
             }
-            ranges.add(range);
+            ranges.add(part.range());
+            if (part.start() != null) {
+                starts.add(part.start());
+            }
         }
-        return new HistoryReply(query.id(), ranges);
+        return new HistoryReply(query.id(), ranges, starts);
     }
 
-    private Optional<CertifiedRange> read(Height after) {
+    private Optional<Part> read(int partition, long afterHeight) {
         try {
-            return history.read(after.partition(), after.height(), RANGE_BYTES);
+            LogStart start = afterHeight < history.startHeight(partition)
+                    ? history.logStart(partition).orElse(null)
+                    : null;
+            long from = start == null ? afterHeight : start.snapshot().height();
+            return history.read(partition, from, RANGE_BYTES).map(range -> new Part(range, start));
         } catch (DamagedHistoryException e) {
             onDamage.accept(e);
             return Optional.empty();

@@ -156,11 +156,16 @@ final class Ordering {
         BatchHeader header = slot.batch.header();
         long clock = slot.round.arrivedAtWallMillis;
         long tolerance = context.tuning.clockToleranceMillis();
+        if (header.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())) {
+            return false;
+        }
+        if (slot.batch.checkpoint() != null) {
+            return Checkpoints.isValid(partition.chain, slot.batch, clock);
+        }
         return slot.isAdmitted
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
-                && header.governanceHeight() >= Math.max(partition.createdAt, partitions.minGovernanceHeight())
                 && partition.chain.isInSequence(slot.batch);
     }
 

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
 
 /** One PBFT instance's state at one replica. The methods that change what it must remember also journal it. */
@@ -50,12 +52,17 @@ final class Partition {
     private long inheritedHeight;
     private @Nullable Ballots ballots;
 
-    Partition(Context context, long createdAt, RecoveredPartition stored) {
+    Partition(Context context, long createdAt, Retention retention, RecoveredPartition stored) {
         this.context = context;
         this.id = stored.partition();
         this.createdAt = createdAt;
         ChainHead genesis = ChainHead.genesis(context.seat.roster().exchange(), id);
-        chain = new Chain(Objects.requireNonNullElse(stored.certified(), genesis), stored.sequences(), stored.held());
+        chain = new Chain(
+                retention,
+                Objects.requireNonNullElse(stored.certified(), genesis),
+                Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
+                stored.sequences(),
+                stored.held());
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);
@@ -118,6 +125,11 @@ final class Partition {
     /** A replica prepares at most one batch for each view and height, and never goes back. */
     boolean mayPrepare(Leaf leaf) {
         return mayVoteIn(leaf.view()) && leaf.outranks(prepared);
+    }
+
+    /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
+    boolean needsRenewal() {
+        return leader == context.self() && !mayPropose && (isStarted || timers.viewEnteredAt == Context.NEVER);
     }
 
     /** True if some batch may be committed and still lacks its certificate. */

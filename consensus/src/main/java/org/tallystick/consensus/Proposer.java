@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
@@ -40,7 +41,9 @@ final class Proposer {
     void consider(Partition partition) {
         if (partition.mayPropose
                 && !partition.isReady
-                && (!partition.backlogs.isEmpty() || inherited(partition) != null)) {
+                && (hasRecordsToPropose(partition)
+                        || inherited(partition) != null
+                        || Checkpoints.mayPropose(context, partition))) {
             partition.isReady = true;
             ready.add(partition);
         }
@@ -59,8 +62,12 @@ final class Proposer {
                 : Math.max(context.now, proposedAt + context.tuning.paceMicros());
     }
 
+    private boolean hasRecordsToPropose(Partition partition) {
+        return !partition.backlogs.isEmpty() && context.diskSpace == DiskSpace.ENOUGH;
+    }
+
     private boolean canPropose() {
-        return context.isDiskVouchedFor && rounds.hasRoomToPropose(context.self()) && !context.outbox.isBacklogged();
+        return context.isDiskVouchedFor && rounds.hasRoomToPropose(context.self()) && context.canStoreBatches();
     }
 
     private void propose() {
@@ -112,11 +119,24 @@ final class Proposer {
         if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)) {
             return null;
         }
-        List<Submission> chosen = choose(partition);
+        Seat seat = context.seat;
+        if (Checkpoints.mayPropose(context, partition)) {
+            Checkpoint checkpoint = partition.chain.checkpointAt(context.wallMillis);
+            return new Proposal.Entry(
+                    partition.view(),
+                    Batch.checkpointAfter(
+                            partition.chain.tip(),
+                            seat.groupId(),
+                            seat.roster().epoch(),
+                            context.wallMillis,
+                            partitions.governanceHeight(),
+                            checkpoint),
+                    List.of());
+        }
+        List<Submission> chosen = hasRecordsToPropose(partition) ? choose(partition) : List.of();
         if (chosen.isEmpty()) {
             return null;
         }
-        Seat seat = context.seat;
         Batch batch = Batch.after(
                 partition.chain.tip(),
                 seat.groupId(),
@@ -134,11 +154,15 @@ final class Proposer {
     private List<Submission> choose(Partition partition) {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
+        int room = partition.chain.roomForPublishers();
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = partition.chain.sequenceAtTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
+                if (state.nextSequence() == 0 && room-- <= 0) {
+                    break;
+                }
                 bytes += next.submission().sizeBytes();
                 if (!chosen.isEmpty() && (bytes > BATCH_BYTES || chosen.size() == Limits.MAX_BATCH_SLICES)) {
                     chosen.forEach(

@@ -50,6 +50,7 @@ public final class Replica {
     private final ViewChanges viewChanges;
     private final ViewStarts viewStarts;
     private final Deadlines deadlines;
+    private final Checkpoints checkpoints;
     private final HandBack handBack;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
@@ -75,6 +76,7 @@ public final class Replica {
         viewChanges = new ViewChanges(context, peers);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
+        checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
         handBack = new HandBack(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
@@ -85,6 +87,13 @@ public final class Replica {
     public void setTime(long monotonicMicros, long wallMillis) {
         context.now = monotonicMicros;
         context.wallMillis = wallMillis;
+    }
+
+    public void setDiskSpace(DiskSpace space) {
+        if (space != context.diskSpace) {
+            context.diskSpace = space;
+            partitions.all().forEach(Partition::markChanged);
+        }
     }
 
     /** A slice from a client of this node. */
@@ -103,7 +112,7 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay relay -> relay.submissions().forEach(submission -> requests.add(submission, sender));
             case Proposal proposal -> {
-                if (!context.outbox.isBacklogged()) {
+                if (context.canStoreBatches()) {
                     ordering.onProposal(sender, proposal, inspected.admitted());
                 }
             }
@@ -193,6 +202,7 @@ public final class Replica {
         }
         peers.updateStanding(amnesia.remembersItsVotes());
         deadlines.tick();
+        checkpoints.tick();
         viewStarts.tick();
         if (isHeartbeatDue) {
             nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();

@@ -1,10 +1,12 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -40,10 +42,14 @@ final class Requests {
         Partition partition = partitions.get(header.partition());
         if (partition == null) {
             keepEarly(request);
-        } else if (!partition.chain.certifiedSequence(header.publisher()).hasPassed(header)) {
+        } else if (partition.chain.certifiedSequence(header.publisher()).hasPassed(header)) {
+            if (isLocal(request)) {
+                context.effects.passed(header);
+            }
+        } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
+            refuse(request, Refusal.DISK_FULL);
+        } else {
             queue(partition, request);
-        } else if (isLocal(request)) {
-            context.effects.passed(header);
         }
     }
 
@@ -112,6 +118,15 @@ final class Requests {
         }
     }
 
+    /** After a jump to a trim point, any of the waiting slices may turn out to be logged. */
+    void reconsider(Partition partition) {
+        var waiting = new ArrayList<Backlog.Request>();
+        partition.backlogs.values().forEach(backlog -> waiting.addAll(backlog.byFirstSequence.values()));
+        partition.backlogs.clear();
+        waiting.forEach(allowances::release);
+        waiting.forEach(request -> add(request.submission(), request.origin()));
+    }
+
     private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
         while (!backlog.byFirstSequence.isEmpty()
@@ -131,7 +146,9 @@ final class Requests {
 
     /** True if nothing but the leader keeps it out of the log. */
     boolean isNext(Partition partition, Backlog.Request request) {
-        return partition.chain.certifiedSequence(request.header().publisher()).isFollowedBy(request.header());
+        PublisherId publisher = request.header().publisher();
+        return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
+                && !partition.chain.isFullFor(publisher);
     }
 
     void sendToNewLeader(Partition partition) {
@@ -166,10 +183,14 @@ final class Requests {
     }
 
     /** The caller removes the backlog from its partition. */
-    void giveUp(Backlog backlog) {
+    void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             allowances.release(request);
-            refuse(request, Refusal.SEQUENCE_GAP);
+            refuse(
+                    request,
+                    partition.chain.isFullFor(request.header().publisher())
+                            ? Refusal.TOO_MANY_PUBLISHERS
+                            : Refusal.SEQUENCE_GAP);
         }
     }
 

@@ -7,6 +7,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 
@@ -40,7 +41,24 @@ final class Settlement {
         context.effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
         requests.onCertified(partition, path);
         partition.timers.onCertificate();
+        for (Batch batch : path) {
+            if (batch.checkpoint() != null) {
+                partition.timers.checkpointDueSince = Context.NEVER;
+            }
+        }
         heartbeats.announce(partition);
+    }
+
+    /**
+     * Takes up a partition at a peer's trim point. The range that follows comes in the same step, so that the replica's
+     * lock never lies below its certified head. Call it only if the range cannot be adopted: then the chain that the replica
+     * backs is shorter than the range or contradicts it, and may be dropped.
+     */
+    void skipTo(Partition partition, LogStart start, CertifiedRange next) {
+        context.outbox.record(new JournalRecord.Skipped(start));
+        partition.chain.skipTo(start);
+        adopt(partition, next.certificate(), next.batches());
+        requests.reconsider(partition);
     }
 
     /** Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain. */

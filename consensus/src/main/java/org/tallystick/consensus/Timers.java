@@ -10,6 +10,9 @@ final class Timers {
     /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
     long unfinishedSince = Context.NEVER;
 
+    /** Since when a checkpoint has been due, or NEVER. */
+    long checkpointDueSince = Context.NEVER;
+
     long catchUpReservedUntil = Context.NEVER;
 
     private int failedLeaders;

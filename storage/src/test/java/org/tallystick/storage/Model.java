@@ -110,6 +110,7 @@ final class Model {
                 partition(id).view = view;
                 partition(id).askedView = askedView;
             }
+            case JournalRecord.Skipped _ -> throw new IllegalStateException("Nothing is trimmed yet");
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;

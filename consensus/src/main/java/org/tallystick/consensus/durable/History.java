@@ -1,8 +1,11 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Optional;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
 
 /**
  * The certified log, for reading. Thread-safe, and it may wait for the disk. It holds what has been synced, so it trails
@@ -17,6 +20,31 @@ public interface History {
      * {@code softLimitBytes} and the limits of a range, or else at the first certificate there is.
      */
     Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes);
+
+    /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */
+    default Optional<CertifiedCheckpoint> checkpoint(int partition) {
+        return Optional.empty();
+    }
+
+    /** The trim point's height, without a wait for the disk: 0 while nothing is trimmed. */
+    default long startHeight(int partition) {
+        return 0;
+    }
+
+    /** The state at the trim point, with the proof. Empty while nothing is trimmed. */
+    default Optional<LogStart> logStart(int partition) {
+        return Optional.empty();
+    }
+
+    /** The path of the chain hash at {@code height} in the history tree of {@code size} batches. Empty if that height is trimmed. */
+    default Optional<InclusionProof> proveHistory(int partition, long height, long size) {
+        return Optional.empty();
+    }
+
+    /** The height of the first batch that can be read and whose time is not before this. */
+    default Optional<Long> heightOfTime(int partition, long timeMillis) {
+        return Optional.empty();
+    }
 
     /** The height of the batch that holds this offset. */
     Optional<Long> heightOfOffset(int partition, long offset);

@@ -5,6 +5,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** One change to what a replica must remember. Applied in order, the records add up to a {@link RecoveredState}. */
@@ -27,6 +28,12 @@ public sealed interface JournalRecord {
 
     /** The same as {@link Proven}, for one leaf whose proof came from a peer. */
     record Adopted(QuorumProof proof) implements JournalRecord {}
+
+    /**
+     * The partition jumps to a trim point above its certified height. All that it had up to there is dropped. A range that
+     * follows the trim point is held and certified in the same flush.
+     */
+    record Skipped(LogStart start) implements JournalRecord {}
 
     /** The view that the replica is in, and the highest that it ever asked for. It replaces the partition's last one. */
     record View(int partition, long view, long askedView) implements JournalRecord {}

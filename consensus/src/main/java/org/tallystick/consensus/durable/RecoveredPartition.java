@@ -14,6 +14,7 @@ import org.tallystick.ledger.proof.QuorumProof;
  *
  * @param certified null while nothing is certified
  * @param sequences each publisher's state after the certified batches
+ * @param summary of the certified batches; null while there are none
  * @param held the batches above the certified height, in any order
  */
 public record RecoveredPartition(
@@ -25,4 +26,19 @@ public record RecoveredPartition(
         List<Batch> held,
         @Nullable Leaf prepared,
         @Nullable Leaf committed,
-        @Nullable QuorumProof lock) {}
+        @Nullable QuorumProof lock,
+        @Nullable LogSummary summary) {
+    /** For a store that keeps no summary yet. */
+    public RecoveredPartition(
+            int partition,
+            long view,
+            long askedView,
+            @Nullable ChainHead certified,
+            Map<PublisherId, SequenceState> sequences,
+            List<Batch> held,
+            @Nullable Leaf prepared,
+            @Nullable Leaf committed,
+            @Nullable QuorumProof lock) {
+        this(partition, view, askedView, certified, sequences, held, prepared, committed, lock, null);
+    }
+}

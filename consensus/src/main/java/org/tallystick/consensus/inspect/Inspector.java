@@ -33,6 +33,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 
@@ -84,6 +85,9 @@ public final class Inspector {
             case HistoryReply reply -> {
                 for (CertifiedRange range : reply.ranges()) {
                     verifier.verify(range);
+                }
+                for (LogStart start : reply.starts()) {
+                    verifier.verify(start);
                 }
             }
             case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}

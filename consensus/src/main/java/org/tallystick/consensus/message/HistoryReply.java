@@ -4,10 +4,19 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
 
-/** Answers a {@link HistoryQuery} with one range for each partition, for as many as fit. */
-public record HistoryReply(long id, List<CertifiedRange> ranges) implements PeerMessage {
+/**
+ * Answers a {@link HistoryQuery} with one range for each partition, for as many as fit.
+ *
+ * @param starts where the height asked for is trimmed; that partition's range then follows the trim point
+ */
+public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> starts) implements PeerMessage {
     static final int TYPE = 11;
+
+    public HistoryReply(long id, List<CertifiedRange> ranges) {
+        this(id, ranges, List.of());
+    }
 
     @Override
     public Lane lane() {
@@ -15,11 +24,14 @@ public record HistoryReply(long id, List<CertifiedRange> ranges) implements Peer
     }
 
     static HistoryReply readBody(ByteReader in) {
-        return new HistoryReply(in.i64(), in.list(HistoryQuery.MAX_PARTITIONS, CertifiedRange::read));
+        return new HistoryReply(
+                in.i64(),
+                in.list(HistoryQuery.MAX_PARTITIONS, CertifiedRange::read),
+                in.list(HistoryQuery.MAX_PARTITIONS, LogStart::read));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).i64(id).list(ranges);
+        out.u8(TYPE).i64(id).list(ranges).list(starts);
     }
 }

@@ -15,9 +15,13 @@ public record MerklePath(int index, int size, List<Digest> siblings) implements 
     }
 
     public Digest rootFrom(Digest leafHash) {
+        return climb(leafHash, index, size, siblings);
+    }
+
+    static Digest climb(Digest leafHash, long index, long size, List<Digest> siblings) {
         Digest hash = leafHash;
         int next = 0;
-        for (int position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
+        for (long position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
             if (position % 2 == 1) {
                 hash = MerkleTree.nodeHash(siblings.get(next++), hash);
             } else if (position + 1 < width) {
@@ -27,9 +31,9 @@ public record MerklePath(int index, int size, List<Digest> siblings) implements 
         return hash;
     }
 
-    private static int length(int index, int size) {
+    static int length(long index, long size) {
         int length = 0;
-        for (int position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
+        for (long position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
             if ((position ^ 1) < width) {
                 length++;
             }

@@ -17,7 +17,8 @@ public final class Sha256 {
         GENESIS,
         ROSTER,
         TAG_KEY,
-        CHECKED_SIGNATURE
+        CHECKED_SIGNATURE,
+        CHECKPOINT
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 
@@ -65,7 +66,8 @@ public final class Catalog {
                 || partitionsByGroup[group] + command.partitionCount() > MAX_PARTITIONS_PER_GROUP) {
             return Optional.empty();
         }
-        var topic = new Topic(command.name(), nextPartition, command.partitionCount(), group, head.height());
+        var topic = new Topic(
+                command.name(), nextPartition, command.partitionCount(), group, head.height(), command.retention());
         byName.put(topic.name(), topic);
         byFirstPartition.put(topic.firstPartition(), topic);
         partitionsByGroup[group] += topic.partitionCount();
@@ -96,6 +98,11 @@ public final class Catalog {
         return partition < nextPartition
                 ? Optional.ofNullable(byFirstPartition.floorEntry(partition)).map(Map.Entry::getValue)
                 : Optional.empty();
+    }
+
+    /** The governance log is kept for ever. */
+    public Retention retentionOf(int partition) {
+        return topicOf(partition).map(Topic::retention).orElse(Retention.FOREVER);
     }
 
     /** In the order of their creation. */

@@ -4,10 +4,11 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 
 /** A record of the governance log that asks for a topic. */
-public record CreateTopic(String name, int partitionCount) implements Encodable {
+public record CreateTopic(String name, int partitionCount, Retention retention) implements Encodable {
     public static final int MAX_PARTITIONS = 10_000;
 
     private static final int TYPE = 1;
@@ -18,13 +19,17 @@ public record CreateTopic(String name, int partitionCount) implements Encodable 
                 partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
     }
 
+    public CreateTopic(String name, int partitionCount) {
+        this(name, partitionCount, Retention.DEFAULT);
+    }
+
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
-        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32());
+        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).string(name).u32(partitionCount);
+        out.u8(TYPE).string(name).u32(partitionCount).put(retention);
     }
 }

@@ -4,6 +4,8 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -11,11 +13,12 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 
-/** A header and the slices that it commits to. One whose slices do not match its header cannot be made or read. */
+/** A header and what it commits to: slices, or else a checkpoint. One that does not match its header cannot be made. */
 public final class Batch implements Encodable {
     private final BatchHeader header;
     private final List<Slice> slices;
-    private final MerkleTree tree;
+    private final @Nullable MerkleTree tree;
+    private final @Nullable Checkpoint checkpoint;
     private final ChainHead head;
     private final int sizeBytes;
 
@@ -42,6 +45,21 @@ public final class Batch implements Encodable {
         this.tree = tree;
         this.head = ChainHead.at(header);
         this.sizeBytes = (int) bytes;
+        this.checkpoint = null;
+    }
+
+    public Batch(BatchHeader header, Checkpoint checkpoint) {
+        require(
+                header.sliceCount() == 0
+                        && header.recordCount() == 0
+                        && header.slicesRoot().equals(checkpoint.hash()),
+                "a batch's contents do not match its header");
+        this.header = header;
+        this.slices = List.of();
+        this.tree = null;
+        this.head = ChainHead.at(header);
+        this.sizeBytes = BatchHeader.BYTES + Checkpoint.BYTES;
+        this.checkpoint = checkpoint;
     }
 
     /** Makes the batch that follows {@code parent}. Time and governance height are raised to the parent's if lower. */
@@ -52,19 +70,39 @@ public final class Batch implements Encodable {
         for (Slice slice : slices) {
             records += slice.header().count();
         }
-        var header = new BatchHeader(
+        return new Batch(
+                headerAfter(parent, group, epoch, timeMillis, governanceHeight, records, slices.size(), tree.root()),
+                slices,
+                tree);
+    }
+
+    public static Batch checkpointAfter(
+            ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, Checkpoint checkpoint) {
+        return new Batch(
+                headerAfter(parent, group, epoch, timeMillis, governanceHeight, 0, 0, checkpoint.hash()), checkpoint);
+    }
+
+    private static BatchHeader headerAfter(
+            ChainHead parent,
+            int group,
+            int epoch,
+            long timeMillis,
+            long governanceHeight,
+            int records,
+            int slices,
+            Digest root) {
+        return new BatchHeader(
                 group,
                 epoch,
                 parent.partition(),
                 parent.height() + 1,
                 parent.nextOffset(),
                 records,
-                slices.size(),
+                slices,
                 Math.max(timeMillis, parent.timeMillis()),
                 Math.max(governanceHeight, parent.governanceHeight()),
-                tree.root(),
+                root,
                 parent.hash());
-        return new Batch(header, slices, tree);
     }
 
     /** A slice's leaf says how many records come before it, so that its path alone proves its offsets. */
@@ -92,7 +130,12 @@ public final class Batch implements Encodable {
     }
 
     public MerklePath pathOf(int sliceIndex) {
-        return tree.path(sliceIndex);
+        return Objects.requireNonNull(tree).path(sliceIndex);
+    }
+
+    /** Null for a batch of slices. */
+    public @Nullable Checkpoint checkpoint() {
+        return checkpoint;
     }
 
     /** The chain's head once this batch is added. */
@@ -119,6 +162,9 @@ public final class Batch implements Encodable {
 
     public static Batch read(ByteReader in) {
         var header = BatchHeader.read(in);
+        if (header.sliceCount() == 0) {
+            return new Batch(header, Checkpoint.read(in));
+        }
         require(header.sliceCount() <= Limits.MAX_BATCH_SLICES, "a batch has too many slices");
         return new Batch(header, in.repeat(header.sliceCount(), Slice::read));
     }
@@ -127,5 +173,8 @@ public final class Batch implements Encodable {
     public void write(ByteWriter out) {
         out.put(header);
         slices.forEach(out::put);
+        if (checkpoint != null) {
+            out.put(checkpoint);
+        }
     }
 }

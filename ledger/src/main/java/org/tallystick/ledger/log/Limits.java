@@ -15,13 +15,16 @@ public final class Limits {
     public static final int MAX_BATCH_BYTES = 2 * MIB;
     public static final int MAX_BUNDLE_LEAVES = 1024;
 
+    /** A partition remembers each publisher for ever, and a rebuilding replica gets the whole table in one message. */
+    public static final int MAX_PUBLISHERS_PER_PARTITION = 40_000;
+
     /** The longest run of batches that may depend on one certificate. */
     public static final int MAX_RANGE_BATCHES = 256;
 
     public static final int MAX_RANGE_BYTES = 16 * MIB;
 
-    /** The largest message a node sends: a full range and its proof. */
-    public static final int MAX_FRAME_BYTES = MAX_RANGE_BYTES + MIB;
+    /** The largest message a node sends: a full range and its proof, after a full table of publishers. */
+    public static final int MAX_FRAME_BYTES = 2 * MAX_RANGE_BYTES;
 
     private Limits() {}
 }

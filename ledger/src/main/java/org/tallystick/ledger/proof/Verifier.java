@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
@@ -15,7 +16,9 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Roster;
 
 /** Every check that stands between a member's word and the truth. Thread-safe. */
@@ -65,6 +68,51 @@ public final class Verifier {
                         && proof.header().partition() == batch.partition(),
                 "the slice is not in the batch");
         verify(proof.batch());
+    }
+
+    public void verify(CertifiedCheckpoint proof) throws InvalidProofException {
+        BatchHeader header = proof.batch().header();
+        check(
+                header.sliceCount() == 0
+                        && header.slicesRoot().equals(proof.checkpoint().hash()),
+                "the checkpoint is not in the batch");
+        verify(proof.batch());
+    }
+
+    /** Checks that a certified checkpoint extends the chain whose hash at {@code height} is {@code chainHash}. */
+    public void verifyExtends(CertifiedCheckpoint later, long height, Digest chainHash, InclusionProof path)
+            throws InvalidProofException {
+        Snapshot here = later.checkpoint().here();
+        check(
+                path.size() == here.height()
+                        && path.index() == height - 1
+                        && path.rootFrom(chainHash).equals(here.historyRoot()),
+                "the checkpoint does not extend the position");
+        verify(later);
+    }
+
+    public void verify(SequenceProof proof) throws InvalidProofException {
+        Snapshot start = proof.trim().checkpoint().start();
+        check(
+                proof.path().size() == start.publishers()
+                        && proof.path()
+                                .rootFrom(MerkleTree.leafHash(proof.entry()))
+                                .equals(start.sequencesRoot()),
+                "the sequence number is not in the checkpoint");
+        verify(proof.trim());
+    }
+
+    public void verify(LogStart start) throws InvalidProofException {
+        Snapshot snapshot = start.snapshot();
+        check(
+                start.history().size() == snapshot.height()
+                        && start.history().root().equals(snapshot.historyRoot()),
+                "the history does not match the checkpoint");
+        var sequences = new SequenceTree(start.sequences());
+        check(
+                sequences.size() == snapshot.publishers() && sequences.root().equals(snapshot.sequencesRoot()),
+                "the sequence numbers do not match the checkpoint");
+        verify(start.trim());
     }
 
     private void verifyCertificate(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {

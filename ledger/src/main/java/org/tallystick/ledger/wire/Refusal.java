@@ -10,5 +10,9 @@ public enum Refusal {
     /** The credential or the signature is wrong. */
     NOT_AUTHENTIC,
     /** Sequence numbers before this slice's first are neither in the log nor on their way. */
-    SEQUENCE_GAP
+    SEQUENCE_GAP,
+    /** The node's disk is nearly full. */
+    DISK_FULL,
+    /** The publisher is new to a partition that has as many publishers as it may. */
+    TOO_MANY_PUBLISHERS
 }

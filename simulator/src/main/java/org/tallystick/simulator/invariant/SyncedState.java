@@ -86,7 +86,7 @@ final class SyncedState {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
-            case JournalRecord.Amnesia _ -> {}
+            case JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
         }
     }
 

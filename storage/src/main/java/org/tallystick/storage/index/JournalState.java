@@ -54,6 +54,7 @@ final class JournalState {
                     partition.view = view.view();
                     partition.askedView = view.askedView();
                 }
+                case JournalRecord.Skipped _ -> throw new IllegalStateException("Nothing is trimmed yet");
                 case JournalRecord.Counter(long value) -> counter = value;
                 case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
                 case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;

@@ -12,6 +12,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.device.Disk;
 
@@ -34,6 +35,7 @@ public final class RecordCodec {
     private static final int COUNTER = 7;
     private static final int WITNESSED = 8;
     private static final int AMNESIA = 9;
+    private static final int SKIPPED = 10;
 
     private RecordCodec() {}
 
@@ -53,6 +55,7 @@ public final class RecordCodec {
             case JournalRecord.Committed committed -> out.u8(COMMITTED).put(committed.leaf());
             case JournalRecord.View view ->
                 out.u8(VIEW).u32(view.partition()).i64(view.view()).i64(view.askedView());
+            case JournalRecord.Skipped skipped -> out.u8(SKIPPED).put(skipped.start());
             case JournalRecord.Counter counter -> out.u8(COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
             case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
@@ -69,6 +72,7 @@ public final class RecordCodec {
             case PREPARED -> new JournalRecord.Prepared(Leaf.read(in));
             case COMMITTED -> new JournalRecord.Committed(Leaf.read(in));
             case VIEW -> new JournalRecord.View(in.u32(), in.i64(), in.i64());
+            case SKIPPED -> new JournalRecord.Skipped(LogStart.read(in));
             case COUNTER -> new JournalRecord.Counter(in.i64());
             case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case AMNESIA -> new JournalRecord.Amnesia(in.bool());

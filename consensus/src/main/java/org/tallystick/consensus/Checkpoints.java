@@ -1,0 +1,79 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.wire.Standing;
+
+/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to seal or trim has none. */
+final class Checkpoints {
+    /** Off until the store, serving and the client all handle checkpoints. */
+    static boolean isEnabled = false;
+
+    private static final int LOOKED_AT_PER_TICK = 256;
+    /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long. */
+    private static final long QUIET_MICROS = 3_000_000;
+
+    private final Context context;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final CatchUp catchUp;
+    private final ViewChanges viewChanges;
+    private int cursor;
+
+    Checkpoints(Context context, Partitions partitions, Peers peers, CatchUp catchUp, ViewChanges viewChanges) {
+        this.context = context;
+        this.partitions = partitions;
+        this.peers = peers;
+        this.catchUp = catchUp;
+        this.viewChanges = viewChanges;
+    }
+
+    static boolean mayPropose(Context context, Partition partition) {
+        Chain chain = partition.chain;
+        return isEnabled
+                && context.wallMillis >= chain.checkpointDueAtMillis()
+                && context.wallMillis >= chain.tip().timeMillis()
+                && !chain.backsCheckpoint()
+                && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
+    }
+
+    /** A voter's own clock must agree, because a false date could expire a whole log. */
+    static boolean isValid(Chain chain, Batch batch, long clockMillis) {
+        long time = batch.header().timeMillis();
+        return Math.abs(time - clockMillis) <= chain.retention().clockSlackMillis()
+                && time >= chain.summaryAtTip().checkpointDueAtMillis(chain.retention())
+                && chain.checkpointAt(time).equals(batch.checkpoint());
+    }
+
+    void tick() {
+        List<Partition> all = partitions.all();
+        for (int i = 0; isEnabled && i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
+            cursor = (cursor + 1) % all.size();
+            Partition partition = all.get(cursor);
+            if (context.wallMillis < partition.chain.checkpointDueAtMillis()
+                    || peers.standing() != Standing.CURRENT
+                    || catchUp.isBehind(partition)) {
+                partition.timers.checkpointDueSince = Context.NEVER;
+            } else {
+                onDue(partition);
+            }
+        }
+    }
+
+    private void onDue(Partition partition) {
+        Timers timers = partition.timers;
+        if (timers.checkpointDueSince == Context.NEVER) {
+            timers.checkpointDueSince = context.now;
+        }
+        // A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it.
+        long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
+        if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= marginMicros) {
+            viewChanges.complain(partition);
+        } else if (partition.needsRenewal()) {
+            viewChanges.renew(partition);
+        }
+        if (partition.mayPropose) {
+            partition.markChanged();
+        }
+    }
+}

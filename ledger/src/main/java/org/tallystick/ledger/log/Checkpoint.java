@@ -1,0 +1,31 @@
+package org.tallystick.ledger.log;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+
+/**
+ * What a batch holds in place of slices. It takes a height but no offset.
+ *
+ * @param here the log up to the batch before this one
+ * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
+ */
+public record Checkpoint(Snapshot here, Snapshot start) implements Encodable {
+    public static final int BYTES = 2 * Snapshot.BYTES;
+
+    /** Stands in the batch's header where the root of its slices would. */
+    public Digest hash() {
+        return Sha256.hash(Sha256.Domain.CHECKPOINT, this);
+    }
+
+    public static Checkpoint read(ByteReader in) {
+        return new Checkpoint(Snapshot.read(in), Snapshot.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.put(here).put(start);
+    }
+}

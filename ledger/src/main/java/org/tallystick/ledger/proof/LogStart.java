@@ -1,0 +1,34 @@
+package org.tallystick.ledger.proof;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.Snapshot;
+
+/** All that a replica needs to take up a partition at its trim point: the state there, and the proof of both. */
+public record LogStart(CertifiedCheckpoint trim, Accumulator history, List<SequenceEntry> sequences)
+        implements Encodable {
+    public Snapshot snapshot() {
+        return trim.checkpoint().start();
+    }
+
+    public int sizeBytes() {
+        return encode().length;
+    }
+
+    public static LogStart read(ByteReader in) {
+        return new LogStart(
+                CertifiedCheckpoint.read(in),
+                Accumulator.read(in),
+                in.list(Limits.MAX_PUBLISHERS_PER_PARTITION, SequenceEntry::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.put(trim).put(history).list(sequences);
+    }
+}
