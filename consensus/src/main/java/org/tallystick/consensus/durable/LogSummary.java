@@ -125,6 +125,7 @@ public final class LogSummary implements Encodable {
         }
         marks.removeIf(mark -> mark.snapshot().height() <= start.height());
         unsealedBytes = 0;
+        unsealedSinceMillis = 0;
         lastCheckpointMillis = time;
     }
 

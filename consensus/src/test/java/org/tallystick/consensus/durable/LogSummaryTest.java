@@ -1,0 +1,139 @@
+package org.tallystick.consensus.durable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.AppId;
+
+class LogSummaryTest {
+    private static final long SECOND = 1000;
+    private static final ChainHead GENESIS = ChainHead.genesis(Accumulator.EMPTY_ROOT, 1);
+    private static final PrivateKeys KEYS = PrivateKeys.generate(new Random(1));
+
+    private final List<Batch> batches = new ArrayList<>();
+
+    private final List<Accumulator> histories = new ArrayList<>(List.of(new Accumulator()));
+    private final LogSummary summary = LogSummary.empty(GENESIS);
+    private Retention retention = new Retention(100 * SECOND, Retention.UNLIMITED);
+    private ChainHead head = GENESIS;
+    private long now = 1_800_000_000_000L;
+
+    @Test
+    void aPartitionThatWasNeverWrittenNeedsNoCheckpoint() {
+        assertThat(summary.checkpointDueAtMillis(retention)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void recordsGoSoonAfterTheirRetentionAndNeverBefore() {
+        for (int second = 0; second < 1000; second++) {
+            passSecond(true);
+            if (summary.start().height() > 0) {
+                assertThat(now - summary.start().head().timeMillis()).isBetween(104 * SECOND, 125 * SECOND);
+            }
+        }
+        assertThat(summary.start().height()).isPositive();
+    }
+
+    @Test
+    void anIdlePartitionShrinksToOneCheckpointAndThenCostsNothing() {
+        IntStream.range(0, 30).forEach(_ -> passSecond(true));
+        IntStream.range(0, 130).forEach(_ -> passSecond(false));
+        assertThat(summary.start().height()).isEqualTo(head.height() - 1);
+        assertThat(summary.checkpointDueAtMillis(retention)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aSizeLimitKeepsAtLeastThatMuch() {
+        retention = new Retention(Retention.UNLIMITED, 100_000);
+        IntStream.range(0, 1000).forEach(_ -> passSecond(true));
+        long kept = batches.stream()
+                .skip(summary.start().height())
+                .mapToLong(Batch::sizeBytes)
+                .sum();
+        assertThat(kept).isBetween(100_000L, 120_000L);
+    }
+
+    @Test
+    void aReplicaThatStartsAtAnyTrimPointEndsUpWithTheSameSummary() {
+        var random = new Random(2);
+        int tried = 0;
+        retention = new Retention(20 * SECOND, 12_000);
+        for (int second = 0; second < 2000; second++) {
+            passSecond(second % 100 < 60 && random.nextInt(100) < second % 97);
+            Checkpoint last = batches.isEmpty() ? null : batches.getLast().checkpoint();
+            if (last != null && last.start().height() > 0) {
+                var unchecked = new QuorumProof(
+                        Phase.ATTEST, Leaf.of(0, batches.getLast()), new MerklePath(0, 1, List.of()), List.of());
+                var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(batches.getLast()), unchecked), 0);
+                LogSummary rebuilt = LogSummary.at(
+                        new LogStart(trim, histories.get((int) last.start().height()), List.of()));
+                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch, retention, _ -> {}));
+                assertThat(ByteReader.decode(rebuilt.encode(), LogSummary::read))
+                        .isEqualTo(summary);
+                tried++;
+            }
+        }
+        assertThat(tried).isGreaterThan(500);
+    }
+
+    private void passSecond(boolean withRecord) {
+        now += SECOND;
+        if (withRecord) {
+            var records = Records.of(List.of(new byte[1000]));
+            var header = new SliceHeader(
+                    new PublisherId(new AppId(0, "app", KEYS.publicKeys()), 0),
+                    1,
+                    0,
+                    head.nextOffset(),
+                    1,
+                    records.root());
+            add(Batch.after(
+                    head,
+                    0,
+                    0,
+                    now,
+                    1,
+                    List.of(new Slice(
+                            header,
+                            Authorship.sign(GENESIS.hash(), KEYS.signing(), List.of(header))
+                                    .getFirst(),
+                            records))));
+        }
+        if (now >= summary.checkpointDueAtMillis(retention)) {
+            add(Batch.checkpointAfter(
+                    head, 0, 0, now, 1, summary.checkpointAt(now, head, new SequenceTree(List.of()), retention)));
+        }
+    }
+
+    private void add(Batch batch) {
+        assertThat(batch.encode()).hasSize(batch.sizeBytes());
+        summary.add(batch, retention, _ -> {});
+        batches.add(batch);
+        histories.add(summary.history());
+        head = batch.head();
+    }
+}
