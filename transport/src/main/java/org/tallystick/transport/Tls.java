@@ -3,6 +3,7 @@ package org.tallystick.transport;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -59,6 +60,10 @@ final class Tls {
                     .protocols("TLSv1.3")
                     .trustManager(new TrustDeferredToGreeting())
                     .option(OpenSslContextOption.USE_TASKS, false)
+                    // Our certificates are small, and a stranger should not get to feed a decompressor.
+                    .option(
+                            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                            OpenSslCertificateCompressionConfig.newBuilder().build())
                     .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "P-256"})
                     .option(OpenSslContextOption.MAX_CERTIFICATE_LIST_BYTES, MAX_CERTIFICATE_BYTES)
                     .build();

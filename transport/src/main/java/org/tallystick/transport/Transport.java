@@ -30,7 +30,8 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +56,7 @@ public final class Transport implements AutoCloseable {
     private final IdentityHashMap<EventLoop, Loop> loopsByThread = new IdentityHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final Tls tls;
-    private final List<SslContext> contexts = new CopyOnWriteArrayList<>();
+    private final Queue<SslContext> contexts = new ConcurrentLinkedQueue<>();
 
     /** The threads are daemons, named after {@code name}. */
     public Transport(String name, int threads) {
@@ -185,7 +186,9 @@ public final class Transport implements AutoCloseable {
     public void close() {
         var ended = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         if (loops.stream().noneMatch(Loop::isCurrentThread) && ended.awaitUninterruptibly(5, TimeUnit.SECONDS)) {
-            contexts.removeIf(context -> ReferenceCountUtil.release(context) || true);
+            for (SslContext context; (context = contexts.poll()) != null; ) {
+                ReferenceCountUtil.release(context);
+            }
         }
     }
 
