@@ -29,6 +29,7 @@
     <module>checker</module>
     <module>bench</module>
     <module>acceptance</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

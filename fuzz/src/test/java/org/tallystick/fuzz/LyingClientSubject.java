@@ -1,0 +1,78 @@
+package org.tallystick.fuzz;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.simulator.machine.ClientConnection;
+import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.World;
+
+/** An app sends honest members edited copies of others' requests. They must keep every promise, and finish. */
+final class LyingClientSubject implements Subject, Receiver {
+    private static final Founders.App ROGUE = Recording.FOUNDERS.app(0, "rogue");
+    private static final long GAP_MICROS = 20 * World.MILLISECOND;
+
+    @Override
+    public List<byte[]> seeds() {
+        return Tampering.seeds();
+    }
+
+    @Override
+    public void run(byte[] input) {
+        var tampering = new Tampering<>(input, ToNode::read);
+        var requests = new ArrayDeque<ToNode>();
+        script().forEach(request -> requests.addAll(tampering.apply(request)));
+        var story = new Story(Conduct.HONEST);
+        Stage stage = story.exchange.stage();
+        var connections = new ArrayList<ClientConnection>();
+        stage.world().repeat(GAP_MICROS, () -> !requests.isEmpty(), () -> {
+            if (story.publications.isEmpty()) {
+                return;
+            }
+            if (connections.isEmpty() || connections.getLast().isClosed()) {
+                connections.add(new ClientConnection(stage, ROGUE.credential().app(), 0, this));
+            }
+            connections.getLast().send(requests.remove());
+        });
+        story.play();
+    }
+
+    /** Every kind of request, four times over. */
+    private static List<ToNode> script() {
+        var publisher = new PublisherId(ROGUE.credential().app(), 0);
+        var requests = new ArrayList<ToNode>();
+        for (int partition = 0; partition < 4; partition++) {
+            requests.addAll(List.of(
+                    new ToNode.Subscribe(1, List.of(new PartitionHeight(partition, 0), new PartitionHeight(1, 1))),
+                    new ToNode.Credit(1000),
+                    new ToNode.SequenceQuery(2, publisher, partition),
+                    new ToNode.Locate(3, partition, 1),
+                    new ToNode.HeadQuery(4, List.of(partition, 1)),
+                    new ToNode.HeadProofQuery(5, partition),
+                    new ToNode.Unsubscribe(List.of(partition - partition % 2)),
+                    new ToNode.StatusQuery(6, true),
+                    new ToNode.Ping(7)));
+        }
+        // Last, because a node may hang up on an app that sends another's slices.
+        Recording.HONEST.requests.stream().filter(ToNode.Publish.class::isInstance).forEach(requests::add);
+        return requests;
+    }
+
+    @Override
+    public void onMessage(ToClient message) {}
+
+    @Override
+    public void onMalformed(String problem) {
+        throw new AssertionError("an honest node sent something malformed: " + problem);
+    }
+
+    @Override
+    public void onClosed(String reason) {}
+}

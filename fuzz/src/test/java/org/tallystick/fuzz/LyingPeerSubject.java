@@ -1,0 +1,33 @@
+package org.tallystick.fuzz;
+
+import java.util.List;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.world.Founders;
+
+/** A member edits what it tells its peers, and signs the result. Real replicas must keep every promise, and finish. */
+final class LyingPeerSubject implements Subject {
+    @Override
+    public List<byte[]> seeds() {
+        return Tampering.seeds();
+    }
+
+    @Override
+    public void run(byte[] input) {
+        var tampering = new Tampering<>(input, PeerMessage::read);
+        new Story(new Conduct() {
+            @Override
+            public List<PeerMessage> say(int peer, PeerMessage message) {
+                return tampering.apply(message).stream().map(said -> said.equals(message) ? said : signed(said)).toList();
+            }
+        }).play();
+    }
+
+    private static PeerMessage signed(PeerMessage message) {
+        Founders founders = Recording.FOUNDERS;
+        return message instanceof Envelope envelope
+                ? Envelope.sign(founders.roster(), 0, Story.SUSPECT, founders.nodeKeys(Story.SUSPECT).signing(), envelope.statements())
+                : message;
+    }
+}

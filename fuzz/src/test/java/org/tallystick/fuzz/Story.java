@@ -1,0 +1,63 @@
+package org.tallystick.fuzz;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.SimulatedExchange;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.world.World;
+
+/**
+ * A short life of a simulated exchange, with a leader change, a restart and a catch-up in it. The simulator checks
+ * every promise all the while, and at the end that everything was acknowledged and delivered.
+ */
+final class Story {
+    static final int MEMBERS = 4;
+
+    /** The one member whose conduct a subject chooses. One publisher and one subscriber are at home there. */
+    static final int SUSPECT = 1;
+
+    private static final int RESTARTING = 2;
+
+    final SimulatedExchange exchange = new SimulatedExchange(new World(1, null), MEMBERS, Tuning.DEFAULT);
+    final List<Publication> publications = new ArrayList<>();
+
+    Story(Conduct suspectsConduct) {
+        exchange.member(SUSPECT).setConduct(suspectsConduct);
+    }
+
+    void play() {
+        exchange.startAll();
+        var topics = new ArrayList<Topic>();
+        exchange.createTopic("releases", MEMBERS, 0, topics::add);
+        exchange.runUntil(() -> !topics.isEmpty());
+        Topic topic = topics.getFirst();
+        List<PublisherApp> publishers = List.of(exchange.publisherAt(0, true), exchange.publisherAt(SUSPECT, true));
+        SubscriberApp subscriber = exchange.subscriberAt(SUSPECT, topic);
+        publishEverywhere(publishers, topic);
+        exchange.runFor(200 * World.MILLISECOND);
+
+        exchange.member(RESTARTING).cutPower();
+        publishers.getLast().restart();
+        publishEverywhere(publishers, topic);
+        exchange.runFor(1500 * World.MILLISECOND);
+
+        exchange.member(RESTARTING).start();
+        subscriber.restart();
+        publishEverywhere(publishers, topic);
+        exchange.runUntilAppsAreDone();
+        exchange.runUntilCaughtUp(exchange.honest());
+    }
+
+    private void publishEverywhere(List<PublisherApp> publishers, Topic topic) {
+        for (PublisherApp publisher : publishers) {
+            for (int partition = 0; partition < topic.partitionCount(); partition++) {
+                publications.add(publisher.publish(topic, partition, "release " + publications.size(), 0));
+            }
+        }
+    }
+}
