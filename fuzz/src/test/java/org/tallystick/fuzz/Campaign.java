@@ -21,12 +21,17 @@ record Campaign(List<Target> targets, Path folder) {
 
     /** Arguments: a folder, seconds for each target, how many at once, and the targets (all, if none is named). */
     public static void main(String[] args) throws Exception {
-        List<Target> targets = args.length == 3 ? List.of(Target.values()) : Arrays.stream(args).skip(3).map(Target::labelled).toList();
-        List<Callable<Boolean>> runs = targets.stream().<Callable<Boolean>>map(target -> () -> {
-            Outcome outcome = new Campaign(List.of(target), Path.of(args[0], target.label())).run(Integer.parseInt(args[1]), List.of());
-            System.out.printf("%-16s %s%n", target.label(), outcome.summary());
-            return outcome.isClean();
-        }).toList();
+        List<Target> targets = args.length == 3
+                ? List.of(Target.values())
+                : Arrays.stream(args).skip(3).map(Target::labelled).toList();
+        List<Callable<Boolean>> runs = targets.stream()
+                .<Callable<Boolean>>map(target -> () -> {
+                    Outcome outcome = new Campaign(List.of(target), Path.of(args[0], target.label()))
+                            .run(Integer.parseInt(args[1]), List.of());
+                    System.out.printf("%-16s %s%n", target.label(), outcome.summary());
+                    return outcome.isClean();
+                })
+                .toList();
         boolean isClean = true;
         try (ExecutorService threads = Executors.newFixedThreadPool(Integer.parseInt(args[2]))) {
             for (Future<Boolean> run : threads.invokeAll(runs)) {
@@ -41,7 +46,9 @@ record Campaign(List<Target> targets, Path folder) {
         for (int choice = 0; choice < targets.size(); choice++) {
             List<byte[]> seeds = targets.get(choice).subject().seeds();
             for (int i = 0; i < seeds.size(); i++) {
-                Files.write(corpus.resolve("seed-" + choice + "-" + i), targets.size() == 1 ? seeds.get(i) : Subject.choosing(choice, seeds.get(i)));
+                Files.write(
+                        corpus.resolve("seed-" + choice + "-" + i),
+                        targets.size() == 1 ? seeds.get(i) : Subject.choosing(choice, seeds.get(i)));
             }
         }
         var command = new ArrayList<>(List.of(
@@ -52,7 +59,8 @@ record Campaign(List<Target> targets, Path folder) {
                 "-XX:+EnableDynamicAgentLoading",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-cp", System.getProperty("java.class.path"),
+                "-cp",
+                System.getProperty("java.class.path"),
                 "com.code_intelligence.jazzer.Jazzer",
                 "--target_class=" + JazzerEntry.class.getName(),
                 "--target_args=" + targets.stream().map(Target::label).collect(Collectors.joining(" ")),
@@ -65,7 +73,11 @@ record Campaign(List<Target> targets, Path folder) {
         command.addAll(options);
         command.add("corpus");
         Path log = folder.resolve("log");
-        Process process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
         try {
             return outcome(process.waitFor(), log);
         } finally {
@@ -75,11 +87,13 @@ record Campaign(List<Target> targets, Path folder) {
 
     private static Outcome outcome(int exitCode, Path log) throws IOException {
         List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
-        Optional<String> done = lines.stream().filter(line -> line.contains("DONE")).findFirst();
+        Optional<String> done =
+                lines.stream().filter(line -> line.contains("DONE")).findFirst();
         if (exitCode == 0 && done.isPresent()) {
             return new Outcome(true, done.get().replaceAll("\\s+", " "));
         }
         List<String> end = lines.subList(Math.max(0, lines.size() - 60), lines.size());
-        return new Outcome(false, "FAILED. The log and the input are in " + log.getParent() + "\n" + String.join("\n", end));
+        return new Outcome(
+                false, "FAILED. The log and the input are in " + log.getParent() + "\n" + String.join("\n", end));
     }
 }

@@ -30,12 +30,14 @@ final class ClientMessageSubject implements Subject {
     private final Roster roster = Recording.FOUNDERS.roster();
     private final SignatureCache signatures = new SignatureCache(4096);
     private final Verifier verifier = new Verifier(roster, signatures);
-    private final Inspector inspector = new Inspector(new Seat(roster, 0, 0), Recording.FOUNDERS.nodeKeys(0).agreement(), signatures);
+    private final Inspector inspector =
+            new Inspector(new Seat(roster, 0, 0), Recording.FOUNDERS.nodeKeys(0).agreement(), signatures);
 
     @Override
     public List<byte[]> seeds() {
         var answers = new ArrayList<>(truth.answers);
-        answers.add(new ToClient.HeadProof(1, 1, CertifiedHeader.of(truth.ranges().getLast(), 0)));
+        answers.add(
+                new ToClient.HeadProof(1, 1, CertifiedHeader.of(truth.ranges().getLast(), 0)));
         var seeds = new ArrayList<byte[]>();
         Recording.samples(truth.requests).forEach(bytes -> seeds.add(Subject.choosing(REQUEST, bytes)));
         Recording.samples(answers).forEach(bytes -> seeds.add(Subject.choosing(ANSWER, bytes)));
@@ -59,15 +61,21 @@ final class ClientMessageSubject implements Subject {
 
     private void inspect(ToNode request) {
         if (request instanceof ToNode.Publish publish) {
-            publish.submissions().stream().filter(submission -> inspector.inspect(submission).isPresent()).forEach(submission ->
-                    Subject.require(truth.chronicle.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
+            publish.submissions().stream()
+                    .filter(submission -> inspector.inspect(submission).isPresent())
+                    .forEach(submission -> Subject.require(
+                            truth.chronicle.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
         }
     }
 
     private void verify(@Nullable ToClient answer) throws InvalidProofException {
         if (answer instanceof ToClient.Deliver(CertifiedRange range)) {
             verifier.verify(range);
-            range.batches().forEach(batch -> Subject.require(Arrays.equals(batch.encode(), trueBatch(batch.header()).encode()), "an altered batch passed"));
+            range.batches()
+                    .forEach(batch -> Subject.require(
+                            Arrays.equals(
+                                    batch.encode(), trueBatch(batch.header()).encode()),
+                            "an altered batch passed"));
         } else if (answer instanceof ToClient.HeadProof head && head.proof() != null) {
             verifier.verify(head.proof());
             Subject.require(truth.isInLog(head.proof().header()), "a false head passed");
@@ -86,7 +94,9 @@ final class ClientMessageSubject implements Subject {
     private void requireLogged(Receipt receipt) {
         Slice slice = trueSlice(receipt.proof());
         byte[] record = slice.records().toList().get(receipt.path().index());
-        Subject.require(slice.header().equals(receipt.proof().header()) && Arrays.equals(record, receipt.record()), "a false receipt passed");
+        Subject.require(
+                slice.header().equals(receipt.proof().header()) && Arrays.equals(record, receipt.record()),
+                "a false receipt passed");
     }
 
     private Slice trueSlice(SliceProof proof) {

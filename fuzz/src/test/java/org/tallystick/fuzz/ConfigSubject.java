@@ -17,7 +17,8 @@ import org.tallystick.transport.config.RosterFile;
 /** Any text as a roster, key file, client profile or node configuration. Each fails only with a clear error. */
 final class ConfigSubject implements Subject {
     private static final List<String> FILES = List.of("roster.json", "keys.json", "app.json", "node.json");
-    private static final List<Consumer<Path>> READERS = List.of(RosterFile::read, KeyFile::read, ClientProfile::read, NodeConfig::read);
+    private static final List<Consumer<Path>> READERS =
+            List.of(RosterFile::read, KeyFile::read, ClientProfile::read, NodeConfig::read);
 
     private final Path folder = Files.createTempDirectory("tallystick-fuzz");
     private final Path scratch = folder.resolve("input.json");
@@ -27,7 +28,8 @@ final class ConfigSubject implements Subject {
         Founders.App app = Recording.FOUNDERS.app(0, "desk");
         RosterFile.write(folder.resolve("roster.json"), roster);
         KeyFile.write(folder.resolve("keys.json"), Recording.FOUNDERS.nodeKeys(0));
-        new ClientProfile(roster, app.keys(), app.credential(), 1).write(folder.resolve("app.json"), folder.resolve("roster.json"));
+        new ClientProfile(roster, app.keys(), app.credential(), 1)
+                .write(folder.resolve("app.json"), folder.resolve("roster.json"));
         Files.writeString(folder.resolve("node.json"), """
                 {"roster": "roster.json", "member": "customs", "group": 0, "keys": "keys.json", "data": "data", "maxClients": 9,
                  "peerListen": "0.0.0.0:1", "threads": {"clients": 2}, "tuning": {"paceMicros": 500, "silenceMicros": 900000}}""");

@@ -1,5 +1,7 @@
 package org.tallystick.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -8,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The share of fuzzing that every build does. */
 class FuzzTest {
@@ -33,7 +34,9 @@ class FuzzTest {
 
     @Test
     void aShortCampaignOnTheDecodersFindsNothing() throws Exception {
-        List<Target> decoders = Arrays.stream(Target.values()).filter(target -> !target.label().startsWith("lying")).toList();
+        List<Target> decoders = Arrays.stream(Target.values())
+                .filter(target -> !target.label().startsWith("lying"))
+                .toList();
 
         Campaign.Outcome outcome = new Campaign(decoders, Path.of("target/campaign")).run(10, List.of("-seed=1"));
 

@@ -17,7 +17,10 @@ final class IndexSubject implements Subject {
     @Override
     public List<byte[]> seeds() {
         var seeds = new ArrayList<byte[]>();
-        filled.index.values().forEach(value -> seeds.add(Subject.choosing(seeds.size(), Arrays.copyOf(value, value.length - Checksums.BYTES))));
+        filled.index
+                .values()
+                .forEach(value -> seeds.add(
+                        Subject.choosing(seeds.size(), Arrays.copyOf(value, value.length - Checksums.BYTES))));
         return seeds;
     }
 
@@ -29,7 +32,12 @@ final class IndexSubject implements Subject {
         checksum.update(key);
         checksum.update(value);
         MemoryFolder folder = filled.copy();
-        folder.index.put(key, ByteBuffer.allocate(value.length + Checksums.BYTES).put(value).putInt((int) checksum.getValue()).array());
+        folder.index.put(
+                key,
+                ByteBuffer.allocate(value.length + Checksums.BYTES)
+                        .put(value)
+                        .putInt((int) checksum.getValue())
+                        .array());
 
         Store store = folder.open();
         for (Batch batch : MemoryFolder.readAll(store, store.recovered())) {

@@ -28,7 +28,14 @@ final class JournalSubject implements Subject {
     private static final int FRAME_BODY = 1;
     private static final int STEP_BYTES = 5;
 
-    private enum Blow { CHANGE_BYTE, FILL_SECTOR, MISPLACE_SECTOR, DELETE_FILE, DELETE_INDEX, SHORTEN_FILE }
+    private enum Blow {
+        CHANGE_BYTE,
+        FILL_SECTOR,
+        MISPLACE_SECTOR,
+        DELETE_FILE,
+        DELETE_INDEX,
+        SHORTEN_FILE
+    }
 
     private final MemoryFolder filled = MemoryFolder.filled();
     private final long lastCounter = filled.copy().open().recovered().counter();
@@ -61,13 +68,19 @@ final class JournalSubject implements Subject {
         var blows = new ArrayList<Blow>();
         while (steps.remaining() >= STEP_BYTES && !folder.files.isEmpty()) {
             blows.add(Blow.values()[steps.u8() % Blow.values().length]);
-            damage(folder, blows.getLast(), folder.list().get(steps.u8() % folder.files.size()), steps.u16(), steps.u8());
+            damage(
+                    folder,
+                    blows.getLast(),
+                    folder.list().get(steps.u8() % folder.files.size()),
+                    steps.u16(),
+                    steps.u8());
         }
         Store store;
         try {
             store = folder.open();
         } catch (StorageException e) {
-            Subject.require(String.valueOf(e.getMessage()).startsWith(Stamp.FILE), "only a lost stamp may stop a start: " + e);
+            Subject.require(
+                    String.valueOf(e.getMessage()).startsWith(Stamp.FILE), "only a lost stamp may stop a start: " + e);
             return;
         }
         RecoveredState state = store.recovered();
@@ -83,7 +96,8 @@ final class JournalSubject implements Subject {
         Subject.require(again.counter() == 99 || again.hasAmnesia(), "an append after the repair was lost in silence");
     }
 
-    private static void damage(MemoryFolder folder, Blow blow, String file, int position, int value) throws IOException {
+    private static void damage(MemoryFolder folder, Blow blow, String file, int position, int value)
+            throws IOException {
         byte[] bytes = folder.bytesOf(file).clone();
         int at = position % Math.max(1, bytes.length);
         int sector = at - at % Disk.SECTOR_BYTES;
@@ -92,7 +106,9 @@ final class JournalSubject implements Subject {
         switch (blow) {
             case CHANGE_BYTE -> Arrays.fill(bytes, at, Math.min(at + 1, bytes.length), (byte) value);
             case FILL_SECTOR -> Arrays.fill(bytes, sector, sector + length, (byte) value);
-            case MISPLACE_SECTOR -> System.arraycopy(bytes, sector, bytes, Math.min(value * Disk.SECTOR_BYTES, bytes.length - length), length);
+            case MISPLACE_SECTOR ->
+                System.arraycopy(
+                        bytes, sector, bytes, Math.min(value * Disk.SECTOR_BYTES, bytes.length - length), length);
             case DELETE_FILE -> folder.delete(file);
             case DELETE_INDEX -> folder.clear();
             case SHORTEN_FILE -> folder.truncate(file, at);
@@ -103,7 +119,9 @@ final class JournalSubject implements Subject {
         var folder = new MemoryFolder();
         long salt = Stamp.claim(folder, MemoryFolder.SEAT, new Random(1)).salt();
         int frameBytes = Math.ceilDiv(FrameHeader.BYTES + body.length, Disk.SECTOR_BYTES) * Disk.SECTOR_BYTES;
-        var frame = new ByteWriter().i64(salt).put(new FrameHeader(1, 0, body.length, frameBytes, Checksums.of(body, 0, body.length)));
+        var frame = new ByteWriter()
+                .i64(salt)
+                .put(new FrameHeader(1, 0, body.length, frameBytes, Checksums.of(body, 0, body.length)));
         Checksums.append(frame, 0);
         folder.files.put(Segments.name(0), Arrays.copyOf(frame.raw(body).toArray(), frameBytes));
         folder.create(Segments.name(1));

@@ -61,7 +61,9 @@ final class LyingClientSubject implements Subject, Receiver {
                     new ToNode.Ping(7)));
         }
         // Last, because a node may hang up on an app that sends another's slices.
-        Recording.HONEST.requests.stream().filter(ToNode.Publish.class::isInstance).forEach(requests::add);
+        Recording.HONEST.requests.stream()
+                .filter(ToNode.Publish.class::isInstance)
+                .forEach(requests::add);
         return requests;
     }
 

@@ -17,17 +17,25 @@ final class LyingPeerSubject implements Subject {
     public void run(byte[] input) {
         var tampering = new Tampering<>(input, PeerMessage::read);
         new Story(new Conduct() {
-            @Override
-            public List<PeerMessage> say(int peer, PeerMessage message) {
-                return tampering.apply(message).stream().map(said -> said.equals(message) ? said : signed(said)).toList();
-            }
-        }).play();
+                    @Override
+                    public List<PeerMessage> say(int peer, PeerMessage message) {
+                        return tampering.apply(message).stream()
+                                .map(said -> said.equals(message) ? said : signed(said))
+                                .toList();
+                    }
+                })
+                .play();
     }
 
     private static PeerMessage signed(PeerMessage message) {
         Founders founders = Recording.FOUNDERS;
         return message instanceof Envelope envelope
-                ? Envelope.sign(founders.roster(), 0, Story.SUSPECT, founders.nodeKeys(Story.SUSPECT).signing(), envelope.statements())
+                ? Envelope.sign(
+                        founders.roster(),
+                        0,
+                        Story.SUSPECT,
+                        founders.nodeKeys(Story.SUSPECT).signing(),
+                        envelope.statements())
                 : message;
     }
 }

@@ -15,10 +15,11 @@ final class LyingServerSubject implements Subject {
     public void run(byte[] input) {
         var tampering = new Tampering<>(input, ToClient::read);
         new Story(new Conduct() {
-            @Override
-            public List<ToClient> tell(ToClient answer) {
-                return tampering.apply(answer);
-            }
-        }).play();
+                    @Override
+                    public List<ToClient> tell(ToClient answer) {
+                        return tampering.apply(answer);
+                    }
+                })
+                .play();
     }
 }

@@ -51,14 +51,19 @@ final class MemoryFolder implements Disk, KeyValueStore {
         CertifiedRange last = Recording.HONEST.ranges().getLast();
         QuorumProof proof = last.certificate();
         var first = BitSet.valueOf(new byte[] {1});
-        var quorum = new Quorum(Phase.ATTEST, new Bundle(List.of(proof.leaf())), proof.votes(), proof.votes().size());
+        var quorum = new Quorum(
+                Phase.ATTEST,
+                new Bundle(List.of(proof.leaf())),
+                proof.votes(),
+                proof.votes().size());
         appends.add(List.of(
                 new JournalRecord.Held(last.last()),
                 new JournalRecord.Prepared(proof.leaf()),
                 new JournalRecord.Committed(proof.leaf()),
                 new JournalRecord.Proven(quorum, first),
                 new JournalRecord.View(1, 2, 3),
-                new JournalRecord.Witnessed(new Signed<>(new Statement.Progress(1, 2), proof.votes().getFirst().endorsement())),
+                new JournalRecord.Witnessed(new Signed<>(
+                        new Statement.Progress(1, 2), proof.votes().getFirst().endorsement())),
                 new JournalRecord.Amnesia(false)));
         for (CertifiedRange range : Recording.HONEST.ranges()) {
             var records = new ArrayList<JournalRecord>();

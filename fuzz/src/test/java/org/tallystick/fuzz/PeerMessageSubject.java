@@ -14,7 +14,10 @@ import org.tallystick.ledger.proof.InvalidProofException;
 
 /** Any bytes from a peer, through the decoder and the inspector. History that passes must be the true history. */
 final class PeerMessageSubject implements Subject {
-    private final Inspector inspector = new Inspector(new Seat(Recording.FOUNDERS.roster(), 0, 0), Recording.FOUNDERS.nodeKeys(0).agreement(), new SignatureCache(4096));
+    private final Inspector inspector = new Inspector(
+            new Seat(Recording.FOUNDERS.roster(), 0, 0),
+            Recording.FOUNDERS.nodeKeys(0).agreement(),
+            new SignatureCache(4096));
 
     @Override
     public List<byte[]> seeds() {
@@ -27,11 +30,16 @@ final class PeerMessageSubject implements Subject {
 
     @Override
     public void run(byte[] input) {
-        Decoding.strictly(input, PeerMessage::read).filter(this::passesFromSomeone).ifPresent(message -> {
-            if (message instanceof HistoryReply reply) {
-                reply.ranges().forEach(range -> range.batches().forEach(batch -> Subject.require(Recording.HONEST.isInLog(batch.header()), "false history passed")));
-            }
-        });
+        Decoding.strictly(input, PeerMessage::read)
+                .filter(this::passesFromSomeone)
+                .ifPresent(message -> {
+                    if (message instanceof HistoryReply reply) {
+                        reply.ranges()
+                                .forEach(range -> range.batches()
+                                        .forEach(batch -> Subject.require(
+                                                Recording.HONEST.isInLog(batch.header()), "false history passed")));
+                    }
+                });
     }
 
     private boolean passesFromSomeone(PeerMessage message) {

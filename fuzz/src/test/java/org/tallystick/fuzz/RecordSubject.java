@@ -23,7 +23,8 @@ final class RecordSubject implements Subject {
     @Override
     public List<byte[]> seeds() {
         byte[] text = "release container 4711; ".repeat(12).getBytes(StandardCharsets.UTF_8);
-        var content = new Content(new byte[] {1}, text, List.of(Header.of("port", "north"), new Header("empty", null)), 5L);
+        var content =
+                new Content(new byte[] {1}, text, List.of(Header.of("port", "north"), new Header("empty", null)), 5L);
         var seeds = new ArrayList<byte[]>();
         for (Compression compression : Compression.values()) {
             seeds.add(Subject.choosing(CONTENT, content.encode(compression)));
@@ -41,7 +42,8 @@ final class RecordSubject implements Subject {
             switch (Subject.choiceOf(input, 3)) {
                 case CONTENT -> Content.decode(bytes);
                 case COMMAND -> Decoding.strictly(bytes, CreateTopic::read);
-                default -> Subject.require(Arrays.equals(Position.decode(bytes).encode(), bytes), "a position has two forms");
+                default ->
+                    Subject.require(Arrays.equals(Position.decode(bytes).encode(), bytes), "a position has two forms");
             }
         } catch (MalformedException expected) {
             // The one promised way to fail.

@@ -38,13 +38,22 @@ final class Recording implements Conduct {
     /** A few of each kind, spread over the story. */
     static List<byte[]> samples(List<? extends Encodable> messages) {
         var byKind = new TreeMap<Byte, List<byte[]>>();
-        messages.stream().map(Encodable::encode).forEach(bytes -> byKind.computeIfAbsent(bytes[0], _ -> new ArrayList<>()).add(bytes));
-        return byKind.values().stream().flatMap(kind -> IntStream.range(0, SAMPLES_OF_A_KIND)
-                .map(i -> i * kind.size() / SAMPLES_OF_A_KIND).distinct().mapToObj(kind::get)).toList();
+        messages.stream()
+                .map(Encodable::encode)
+                .forEach(bytes ->
+                        byKind.computeIfAbsent(bytes[0], _ -> new ArrayList<>()).add(bytes));
+        return byKind.values().stream()
+                .flatMap(kind -> IntStream.range(0, SAMPLES_OF_A_KIND)
+                        .map(i -> i * kind.size() / SAMPLES_OF_A_KIND)
+                        .distinct()
+                        .mapToObj(kind::get))
+                .toList();
     }
 
     List<CertifiedRange> ranges() {
-        return chronicle.partitions().stream().flatMap(partition -> chronicle.ranges(partition).stream()).toList();
+        return chronicle.partitions().stream()
+                .flatMap(partition -> chronicle.ranges(partition).stream())
+                .toList();
     }
 
     boolean isInLog(BatchHeader header) {

@@ -23,10 +23,19 @@ final class Tampering<M extends Encodable> {
     private static final int KINDS = 13;
     private static final long[] EXTREMES = {0, 1, 255, Integer.MAX_VALUE, 1L << 32, (1L << 62) - 1, Long.MAX_VALUE, -1};
 
-    private enum Action { ADD, SET_BYTE, SET_INT, SET_LONG, COPY_FROM_EARLIER, REPEAT_EARLIER, DROP }
+    private enum Action {
+        ADD,
+        SET_BYTE,
+        SET_INT,
+        SET_LONG,
+        COPY_FROM_EARLIER,
+        REPEAT_EARLIER,
+        DROP
+    }
 
     /** Applies to {@code count} messages of one kind, from the {@code first}, and perhaps sends the original too. */
-    private record Edit(int kind, int first, int count, Action action, boolean keepsOriginal, int position, int value) {}
+    private record Edit(
+            int kind, int first, int count, Action action, boolean keepsOriginal, int position, int value) {}
 
     private final Function<ByteReader, M> read;
     private final List<Edit> edits = new ArrayList<>();
@@ -40,13 +49,22 @@ final class Tampering<M extends Encodable> {
             int first = in.u8();
             int count = in.u8();
             int how = in.u8();
-            edits.add(new Edit(kind, first, count, Action.values()[how / 2 % Action.values().length], how % 2 == 1, in.u16(), in.u8()));
+            edits.add(new Edit(
+                    kind,
+                    first,
+                    count,
+                    Action.values()[how / 2 % Action.values().length],
+                    how % 2 == 1,
+                    in.u16(),
+                    in.u8()));
         }
     }
 
     /** One edit for each kind of message, with the actions taken in turn. */
     static List<byte[]> seeds() {
-        return IntStream.range(1, KINDS).mapToObj(kind -> new byte[] {(byte) kind, 0, 40, (byte) kind, 0, 12, 1}).toList();
+        return IntStream.range(1, KINDS)
+                .mapToObj(kind -> new byte[] {(byte) kind, 0, 40, (byte) kind, 0, 12, 1})
+                .toList();
     }
 
     /** What arrives instead of this message. Edits that no longer decode are dropped, as a receiver would drop them. */
@@ -58,7 +76,10 @@ final class Tampering<M extends Encodable> {
         byte[] bytes = original.clone();
         boolean keepsOriginal = false;
         for (Edit edit : edits) {
-            if (edit.kind == original[0] && number >= edit.first && number < edit.first + edit.count && bytes.length > 0) {
+            if (edit.kind == original[0]
+                    && number >= edit.first
+                    && number < edit.first + edit.count
+                    && bytes.length > 0) {
                 bytes = edited(bytes, edit, seen.get(edit.value % seen.size()));
                 keepsOriginal |= edit.keepsOriginal;
             }
@@ -66,7 +87,9 @@ final class Tampering<M extends Encodable> {
         if (Arrays.equals(bytes, original)) {
             return List.of(message);
         }
-        return Stream.concat(Decoding.strictly(bytes, read).stream(), keepsOriginal ? Stream.of(message) : Stream.empty()).toList();
+        return Stream.concat(
+                        Decoding.strictly(bytes, read).stream(), keepsOriginal ? Stream.of(message) : Stream.empty())
+                .toList();
     }
 
     private static byte[] edited(byte[] bytes, Edit edit, byte[] earlier) {
@@ -75,12 +98,16 @@ final class Tampering<M extends Encodable> {
         byte[] patch = switch (edit.action) {
             case ADD -> new byte[] {(byte) (bytes[at] + edit.value)};
             case SET_BYTE -> new byte[] {(byte) edit.value};
-            case SET_INT -> ByteBuffer.allocate(Integer.BYTES).putInt((int) extreme).array();
+            case SET_INT ->
+                ByteBuffer.allocate(Integer.BYTES).putInt((int) extreme).array();
             case SET_LONG -> ByteBuffer.allocate(Long.BYTES).putLong(extreme).array();
-            case COPY_FROM_EARLIER -> Arrays.copyOfRange(earlier, Math.min(at, earlier.length), Math.min(at + Digest.BYTES, earlier.length));
+            case COPY_FROM_EARLIER ->
+                Arrays.copyOfRange(earlier, Math.min(at, earlier.length), Math.min(at + Digest.BYTES, earlier.length));
             case REPEAT_EARLIER, DROP -> new byte[0];
         };
         System.arraycopy(patch, 0, bytes, at, Math.min(patch.length, bytes.length - at));
-        return edit.action == Action.DROP ? new byte[0] : edit.action == Action.REPEAT_EARLIER ? earlier.clone() : bytes;
+        return edit.action == Action.DROP
+                ? new byte[0]
+                : edit.action == Action.REPEAT_EARLIER ? earlier.clone() : bytes;
     }
 }

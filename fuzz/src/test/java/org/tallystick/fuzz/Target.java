@@ -28,7 +28,9 @@ enum Target {
     }
 
     static Target labelled(String label) {
-        return Arrays.stream(values()).filter(target -> target.label().equals(label)).findFirst()
+        return Arrays.stream(values())
+                .filter(target -> target.label().equals(label))
+                .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("There is no target " + label + ". Choose from "
                         + Arrays.stream(values()).map(Target::label).toList()));
     }

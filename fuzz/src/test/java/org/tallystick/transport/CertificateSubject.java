@@ -47,7 +47,8 @@ public final class CertificateSubject implements Subject {
 
     private static X509Certificate parse(byte[] bytes) throws CertificateException {
         try {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(bytes));
+            return (X509Certificate)
+                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(bytes));
         } catch (RuntimeException e) {
             // The JDK's parser runs inside the TLS handshake, where any exception only ends the connection.
             throw new CertificateException(e);

@@ -19,14 +19,27 @@ public final class FramingSubject implements Subject {
     @Override
     public List<byte[]> seeds() {
         return List.of(
-                Subject.choosing(2, new ByteWriter().bytes(new byte[9]).bytes(new byte[0]).bytes(new byte[1]).toArray()),
-                Subject.choosing(250, new ByteWriter().u32(MAX_FRAME_BYTES).raw(new byte[12_000]).toArray()));
+                Subject.choosing(
+                        2,
+                        new ByteWriter()
+                                .bytes(new byte[9])
+                                .bytes(new byte[0])
+                                .bytes(new byte[1])
+                                .toArray()),
+                Subject.choosing(
+                        250,
+                        new ByteWriter()
+                                .u32(MAX_FRAME_BYTES)
+                                .raw(new byte[12_000])
+                                .toArray()));
     }
 
     @Override
     public void run(byte[] input) {
         byte[] stream = Subject.restOf(input);
-        Subject.require(frames(stream, 1 + Subject.choiceOf(input, 256)).equals(frames(stream, stream.length)), "the frames depend on how the stream was cut");
+        Subject.require(
+                frames(stream, 1 + Subject.choiceOf(input, 256)).equals(frames(stream, stream.length)),
+                "the frames depend on how the stream was cut");
     }
 
     private static List<String> frames(byte[] stream, int pieceBytes) {
