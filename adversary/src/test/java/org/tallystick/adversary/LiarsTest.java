@@ -44,8 +44,21 @@ class LiarsTest {
             desk.publishUntil(() -> lie.fired() > 100 && Instant.now().isAfter(until));
         }
         try (ActiveFault lie = stage.exchange.begin(Fault.SPAM, LIARS, 0)) {
-            desk.publishUntil(() -> lie.fired() > 20_000);
+            desk.publishUntil(() -> lie.fired() > 20_000 && rejectedBy(0) > 20);
+            stage.exchange
+                    .local()
+                    .await(
+                            0,
+                            "aware that all are alive",
+                            status -> !status.alive().contains(false));
         }
+        // The flood ends with the fault: the liars take part in the log again.
+        desk.publishRound();
+        stage.assertSameLogAt(0, 1, 6);
+    }
+
+    private long rejectedBy(int member) {
+        return stage.status(member).counters().getOrDefault("peers.messages-rejected", 0L);
     }
 
     @Test

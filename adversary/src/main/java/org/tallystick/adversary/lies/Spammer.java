@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
@@ -38,16 +37,10 @@ import org.tallystick.ledger.proof.Leaf;
  */
 public final class Spammer {
     private static final int PARTITIONS_PER_MESSAGE = 64;
-    /**
-     * A victim stops reading a lane for a moment after a bad signature. A steady stream on the votes' lane would silence
-     * the liar's own heartbeats and its well-signed flood, so there the bad ones come in bursts.
-     */
-    private static final int VOLLEYS_PER_BURST = 100;
 
     private final Liar liar;
     private final Forger forger;
     private final Map<Integer, Long> views = new ConcurrentHashMap<>();
-    private final AtomicLong volleys = new AtomicLong();
     private volatile int highestPartition;
     private volatile Statement.Progress progress = new Statement.Progress(0, 0);
     private volatile @Nullable Submission sample;
@@ -75,21 +68,16 @@ public final class Spammer {
         }
     }
 
-    /** Each kind of message. Every volley is new, so that no cache of signatures helps the victim. */
-    public List<PeerMessage> volley() {
-        List<Integer> partitions = ThreadLocalRandom.current()
-                .ints(PARTITIONS_PER_MESSAGE, 0, highestPartition + 1)
+    private List<Integer> somePartitions(int count) {
+        return ThreadLocalRandom.current()
+                .ints(count, 0, highestPartition + 1)
                 .boxed()
                 .toList();
-        var volley = new ArrayList<PeerMessage>(wellSigned(partitions));
-        volley.addAll(badlySigned(partitions));
-        if (volleys.getAndIncrement() % VOLLEYS_PER_BURST == 0) {
-            IntStream.range(0, VOLLEYS_PER_BURST).forEach(_ -> volley.add(badEnvelope()));
-        }
-        return volley;
     }
 
-    private List<PeerMessage> wellSigned(List<Integer> partitions) {
+    /** Demands for new leaders, and questions that cost work to answer. */
+    public List<PeerMessage> wellSigned() {
+        List<Integer> partitions = somePartitions(PARTITIONS_PER_MESSAGE);
         var random = ThreadLocalRandom.current();
         int partition = partitions.getFirst();
         return List.of(
@@ -100,10 +88,11 @@ public final class Spammer {
                 new HistoryQuery(random.nextLong(), List.of(new Height(partition, 0))));
     }
 
-    private List<PeerMessage> badlySigned(List<Integer> partitions) {
+    /** One message for each lane. They are new each time, so that no cache of signatures helps the victim. */
+    public List<PeerMessage> badlySigned() {
         Seat seat = liar.seat();
-        int partition = partitions.getFirst();
-        var messages = new ArrayList<PeerMessage>(List.of(new NewViews(List.of(coup(partition)))));
+        int partition = somePartitions(1).getFirst();
+        var messages = new ArrayList<PeerMessage>(List.of(badEnvelope(), new NewViews(List.of(coup(partition)))));
         Submission real = sample;
         if (real != null) {
             byte[] record = new byte[64];

@@ -1,6 +1,5 @@
 package org.tallystick.adversary.node;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
@@ -11,7 +10,6 @@ import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.Switchboard;
 import org.tallystick.adversary.lies.Liar;
 import org.tallystick.adversary.lies.PeerLies;
-import org.tallystick.adversary.lies.Spammer;
 import org.tallystick.adversary.machine.DelayLine;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -20,11 +18,6 @@ import org.tallystick.node.peers.PeerSender;
 
 /** The way out to the peers: first the lies, then the delays, then the split in the network. */
 final class FaultyPeerLinks implements PeerSender {
-    /** A volley is ten messages, so each peer gets up to 2,000 a second, with 25,000 demands for a new leader. */
-    private static final Duration BETWEEN_VOLLEYS = Duration.ofMillis(5);
-
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
-
     private final PeerSender network;
     private final Switchboard switches;
     private final PeerLies lies;
@@ -76,6 +69,19 @@ final class FaultyPeerLinks implements PeerSender {
                 && peers.stream().allMatch(peer -> lines[peer][lane.ordinal()].isEmpty());
     }
 
+    /** Sends to every peer, past the lies. Returns how many messages that made. */
+    int inject(PeerMessage message) {
+        peers.forEach(peer -> carry(peer, message));
+        return peers.size();
+    }
+
+    /** Waits out the distance to the farthest peer first. */
+    void afterAllSent(Runnable action) {
+        LockSupport.parkNanos(
+                2 * peers.stream().mapToLong(distances::oneWayNanos).max().orElse(0));
+        action.run();
+    }
+
     private void carry(int peer, PeerMessage message) {
         long delayNanos = distances.oneWayNanos(peer);
         long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
@@ -88,19 +94,5 @@ final class FaultyPeerLinks implements PeerSender {
                 network.send(peer, message);
             }
         });
-    }
-
-    /** Never returns. */
-    void spamWhenAsked(Spammer spammer) {
-        while (true) {
-            boolean isOn = switches.isOn(Fault.SPAM);
-            if (isOn) {
-                for (PeerMessage message : spammer.volley()) {
-                    peers.forEach(peer -> carry(peer, message));
-                    switches.fire(Fault.SPAM, peers.size());
-                }
-            }
-            LockSupport.parkNanos((isOn ? BETWEEN_VOLLEYS : BETWEEN_LOOKS).toNanos());
-        }
     }
 }

@@ -15,6 +15,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.Wiring;
+import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.PeerReceiver;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.storage.device.Disk;
@@ -51,7 +52,8 @@ final class FaultyWiring implements Wiring {
     @Override
     public PeerSender toPeers(PeerSender network) {
         var links = new FaultyPeerLinks(network, liar, lies, distances);
-        Thread.ofPlatform().daemon().name("spam").start(() -> links.spamWhenAsked(spammer));
+        Thread.ofPlatform().daemon().name("spam").start(new Flood(liar.switches(), spammer, links, ((OutboundPeers)
+                network)::hangUp));
         return links;
     }
 

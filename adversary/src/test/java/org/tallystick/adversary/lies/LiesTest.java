@@ -115,7 +115,9 @@ class LiesTest {
 
         var accepted = new ArrayList<PeerMessage>();
         var rejectedOn = EnumSet.noneOf(Lane.class);
-        for (PeerMessage message : spammer.volley()) {
+        var flood = new ArrayList<>(spammer.wellSigned());
+        flood.addAll(spammer.badlySigned());
+        for (PeerMessage message : flood) {
             try {
                 accepted.add(cast.inspector(0)
                         .inspect(1, ByteReader.decode(message.encode(), PeerMessage::read))

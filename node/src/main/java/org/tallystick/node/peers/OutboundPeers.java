@@ -83,6 +83,11 @@ public final class OutboundPeers implements PeerSender {
         routes.forEach(route -> route.outlets.values().forEach(Outlet::start));
     }
 
+    /** Closes every connection, and so drops all that the peers have yet to read. Each is then made anew. */
+    public void hangUp() {
+        routes.forEach(route -> route.outlets.values().forEach(Outlet::hangUp));
+    }
+
     /** The peer has connected to this node, so it is worth connecting to it now. */
     void onHeardFrom(int member, Lane lane) {
         Objects.requireNonNull(routes.get(lane.ordinal()).outlets.get(member)).hurry();

@@ -57,6 +57,15 @@ final class Outlet implements ConnectionHandler {
         });
     }
 
+    /** Any thread may call this. */
+    void hangUp() {
+        loop.execute(() -> {
+            if (connection != null) {
+                connection.close();
+            }
+        });
+    }
+
     /** False if the frame was dropped. */
     boolean send(Frame frame) {
         return connection != null && connection.send(frame);
