@@ -85,7 +85,10 @@ final class HeadWatch {
         if (link.isClosed() || route.uses(link)) {
             return true;
         }
-        if (witness.isBusy && context.now() - witness.askedAtMicros > WITNESS_PATIENCE_MICROS) {
+        // A handshake is left to finish: on an overloaded exchange, starting another would only add to the load.
+        if (witness.isBusy
+                && link.standing() != null
+                && Math.min(context.now() - witness.askedAtMicros, link.silenceMicros()) > WITNESS_PATIENCE_MICROS) {
             link.fail(MemberChange.Reason.FROZEN, "it did not say how far its partitions have come");
             return true;
         }

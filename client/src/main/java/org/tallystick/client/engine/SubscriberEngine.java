@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,7 @@ public final class SubscriberEngine {
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
     private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
 
-    private final Set<CompletableFuture<Void>> unfinished = new LinkedHashSet<>();
+    private final Map<Long, CompletableFuture<Void>> unfinished = new LinkedHashMap<>(2);
     private final ArrayDeque<Item> backlog = new ArrayDeque<>();
     private final Agenda.Chore drain;
     private final Runnable closer = this::close;
@@ -84,8 +84,9 @@ public final class SubscriberEngine {
             return CompletableFuture.failedFuture(Context.closed());
         }
         var result = new CompletableFuture<Void>();
-        unfinished.add(result);
-        result.whenComplete((done, error) -> unfinished.remove(result));
+        long id = context.nextId();
+        unfinished.put(id, result);
+        result.whenComplete((done, error) -> unfinished.remove(id));
         Consumer<ClientException> onError = error -> context.agenda.later(() -> {
             if (result.completeExceptionally(error)) {
                 handler.onError(error);
@@ -280,7 +281,7 @@ public final class SubscriberEngine {
             routes.giveBack(feed.route);
         }
         feedsByGroup.clear();
-        unfinished.forEach(result -> context.fail(result, Context.closed()));
+        unfinished.values().forEach(result -> context.fail(result, Context.closed()));
         context.closers.remove(closer);
     }
 }

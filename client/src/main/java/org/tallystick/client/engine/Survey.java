@@ -3,6 +3,7 @@ package org.tallystick.client.engine;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -42,9 +43,12 @@ final class Survey {
         }
         for (int member : context.members()) {
             survey.outstanding++;
-            route.linkTo(member).ask(question, answer -> {
-                try {
-                    if (!survey.isDone && answer != null && judge.accept(member, answer)) {
+            Link link = route.linkTo(member);
+            link.ask(question, answer -> {
+                try { // P7: a member that is catching up may describe itself, but not the log.
+                    boolean counts = !survey.isDone
+                            && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
+                    if (counts && answer != null && judge.accept(member, answer)) {
                         survey.answers++;
                         survey.timeout.setIn(STRAGGLER_MICROS);
                     }

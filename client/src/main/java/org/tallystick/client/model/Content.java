@@ -26,8 +26,12 @@ public record Content(
     private static final int MAX_HEADER_NAME_BYTES = 0xffff;
     private static final int FIXED_BYTES = 32;
 
-    public Content {
-        headers = List.copyOf(headers);
+    public Content(
+            byte @Nullable [] key, byte @Nullable [] value, List<Header> headers, @Nullable Long timestampMillis) {
+        this.key = key;
+        this.value = value;
+        this.headers = List.copyOf(headers);
+        this.timestampMillis = timestampMillis;
     }
 
     /**
