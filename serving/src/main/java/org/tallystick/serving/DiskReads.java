@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.durable.History;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Problem;
 
 /**
@@ -12,10 +12,12 @@ import org.tallystick.ledger.wire.Problem;
  * the announcements, so each read names the height that it needs, and is tried again until the log has it.
  */
 final class DiskReads {
-    static final int MAX_RUNNING = 16;
     static final int MAX_RUNNING_PER_CONNECTION = 4;
     static final int MAX_WAITING_PER_CONNECTION = 16_384;
     static final int MAX_WAITING = 262_144;
+
+    /** While the shard's clients leave this much unread, none of them gets a second read before it takes the first. */
+    private static final int CROWDED_BYTES = 4 * Limits.MIB;
 
     private static final long FIRST_RETRY_MICROS = 1_000;
     private static final long MAX_RETRY_MICROS = 64_000;
@@ -26,34 +28,37 @@ final class DiskReads {
     private record Read(
             int partition, long height, Function<LogReader, Runnable> work, Consumer<Problem> onFailure, int retries) {}
 
+    private final Shard shard;
     private final LogReader log;
-    private final ServingHost host;
-    private final ShardThread thread;
-    private final Counters counters;
-    private final Runnable afterResult;
+    private final Consumer<Runnable> readers;
+    private final int maxRunning;
     private final ArrayDeque<Queue> turns = new ArrayDeque<>();
     private int running;
     private int unfinished;
 
-    DiskReads(History history, ServingHost host, ShardThread thread, Counters counters, Runnable afterResult) {
-        this.log = new LogReader(history);
-        this.host = host;
-        this.thread = thread;
-        this.counters = counters;
-        this.afterResult = afterResult;
+    DiskReads(Shard shard, Consumer<Runnable> readers, int maxRunning) {
+        this.shard = shard;
+        this.log = new LogReader(shard.history);
+        this.readers = readers;
+        this.maxRunning = maxRunning;
     }
 
-    Queue newQueue() {
-        return new Queue();
+    Queue newQueue(Session session) {
+        return new Queue(session);
     }
 
     /** One connection's reads. */
     final class Queue {
+        private final Session session;
         private final ArrayDeque<Read> waiting = new ArrayDeque<>(1);
         private int ownRunning;
         private int ownUnfinished;
         private boolean hasTurn;
         private boolean isClosed;
+
+        private Queue(Session session) {
+            this.session = session;
+        }
 
         /** Calls one of the two consumers, on the shard's thread, unless the queue is closed first. */
         <T> void add(
@@ -88,15 +93,26 @@ final class DiskReads {
                 return;
             }
             waiting.add(read);
+            resume();
+        }
+
+        /** Goes on after the connection's link has drained. */
+        void resume() {
             askForTurn();
             startReads();
         }
 
         private void askForTurn() {
-            if (!hasTurn && !waiting.isEmpty() && ownRunning < MAX_RUNNING_PER_CONNECTION) {
+            if (!hasTurn && mayStart()) {
                 hasTurn = true;
                 turns.add(this);
             }
+        }
+
+        /** What is read stays in memory until the client takes it, so nothing is read for one that has stopped. */
+        private boolean mayStart() {
+            int allowed = shard.unreadBytes > CROWDED_BYTES ? 1 : MAX_RUNNING_PER_CONNECTION;
+            return !waiting.isEmpty() && ownRunning < allowed && session.isWritable();
         }
 
         private void count(int reads) {
@@ -106,15 +122,15 @@ final class DiskReads {
     }
 
     private void startReads() {
-        while (running < MAX_RUNNING && !turns.isEmpty()) {
+        while (running < maxRunning && !turns.isEmpty()) {
             Queue queue = turns.remove();
             queue.hasTurn = false;
-            Read read = queue.waiting.poll();
-            if (read != null) {
+            if (queue.mayStart()) {
+                Read read = queue.waiting.remove();
                 running++;
                 queue.ownRunning++;
                 queue.askForTurn();
-                host.read(() -> runOnReader(queue, read));
+                readers.accept(() -> runOnReader(queue, read));
             }
         }
     }
@@ -123,21 +139,21 @@ final class DiskReads {
         Runnable outcome = () -> read.onFailure().accept(Problem.UNAVAILABLE);
         try {
             if (log.height(read.partition()) >= read.height()) {
-                counters.diskReads.increment();
+                shard.counters.diskReads.increment();
                 outcome = read.work().apply(log);
             } else if (read.retries() < MAX_RETRIES) {
                 outcome = () -> retryLater(queue, read);
             }
         } catch (DamagedHistoryException damage) {
             outcome = () -> {
-                counters.damagedReads.increment();
-                host.onDamage(read.partition(), damage);
+                shard.counters.damagedReads.increment();
+                shard.host.onDamage(read.partition(), damage);
                 read.onFailure().accept(Problem.DAMAGED);
             };
         } finally {
             // Also after an unforeseen exception, which goes on to the host: the read's place must not be lost.
             Runnable decided = outcome;
-            thread.execute(() -> finish(queue, decided));
+            shard.thread.execute(() -> finish(queue, decided));
         }
     }
 
@@ -150,13 +166,13 @@ final class DiskReads {
             queue.askForTurn();
         }
         startReads();
-        afterResult.run();
+        shard.settle();
     }
 
     private void retryLater(Queue queue, Read read) {
         queue.count(1);
         long delayMicros = Math.min(FIRST_RETRY_MICROS << Math.min(read.retries(), 16), MAX_RETRY_MICROS);
         var again = new Read(read.partition(), read.height(), read.work(), read.onFailure(), read.retries() + 1);
-        thread.schedule(delayMicros, () -> queue.enqueue(again));
+        shard.thread.schedule(delayMicros, () -> queue.enqueue(again));
     }
 }

@@ -9,7 +9,7 @@ import org.tallystick.ledger.log.Limits;
 final class GovernanceCache {
     private static final int MAX_BYTES = 4 * Limits.MIB;
 
-    private final Map<Long, StoredRange> byHeightBefore = new HashMap<>();
+    private final Map<Long, Found.Range> byHeightBefore = new HashMap<>();
     private long bytes;
 
     /**
@@ -18,20 +18,20 @@ final class GovernanceCache {
      */
     @Nullable
     Delivery after(long height, long head) {
-        StoredRange range = byHeightBefore.get(height);
+        Found.Range range = byHeightBefore.get(height);
         return range != null && (range.isFull() || range.delivery().lastHeight() >= head) ? range.delivery() : null;
     }
 
-    void remember(long heightBefore, StoredRange range) {
+    void remember(long heightBefore, Found.Range range) {
         if (bytes > MAX_BYTES) {
             byHeightBefore.clear();
             bytes = 0;
         }
-        StoredRange replaced = byHeightBefore.put(heightBefore, range);
+        Found.Range replaced = byHeightBefore.put(heightBefore, range);
         bytes += costOf(range) - (replaced == null ? 0 : costOf(replaced));
     }
 
-    private static int costOf(StoredRange range) {
+    private static int costOf(Found.Range range) {
         return range.delivery().reply().bytes().length;
     }
 }

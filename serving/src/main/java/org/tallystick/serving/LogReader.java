@@ -4,16 +4,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
-/** Finds things in the stored log. It may wait for the disk, so only {@link DiskReads} hands it out. */
+/**
+ * Finds things in the stored log. It may wait for the disk, so only {@link DiskReads} hands it out.
+ *
+ * <p>Trimming may come between any two calls to the store. The trim point only rises, so each method looks for the data
+ * first and at the trim point second: what it failed to find is then either below that point, or damaged.
+ */
 final class LogReader {
     private final History history;
 
@@ -25,57 +38,130 @@ final class LogReader {
         return history.height(partition);
     }
 
-    /** The batches after a height that is known to be below {@link #height}. */
-    CertifiedRange rangeAfter(int partition, long height, int softLimitBytes) {
-        return history.read(partition, height, softLimitBytes)
-                .filter(range -> range.partition() == partition && range.first().height() == height + 1)
-                .orElseThrow(() -> damage(partition, height + 1, "cannot be found"));
+    Found deliveryAfter(int partition, long height, int softLimitBytes) {
+        return rangeAfter(partition, height, Long.MAX_VALUE, softLimitBytes, ToClient.Deliver.PREFIX);
     }
 
-    /** 0 if the log does not reach the offset. */
+    Found fetch(ToNode.Fetch fetch, int softLimitBytes) {
+        long until = Math.max(fetch.untilHeight(), fetch.afterHeight() + 1);
+        Encodable prefix = ToClient.Fetched.prefix(fetch.id(), fetch.partition());
+        return rangeAfter(fetch.partition(), fetch.afterHeight(), until, softLimitBytes, prefix);
+    }
+
+    private Found rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
+        long storedHeight = history.height(partition);
+        EncodedRange range = history.readEncoded(partition, height, untilHeight, softLimitBytes)
+                .orElse(null);
+        if (range == null) {
+            return new Found.Gone(trimCovering(partition, height + 1));
+        }
+        var delivery = new Delivery(new Reply(prefix, range), range.lastHeight(), range.sizeBytes());
+        return new Found.Range(delivery, range.lastHeight() < storedHeight);
+    }
+
+    /** 0 if the log does not reach the offset, and the lowest kept height if the offset is trimmed. */
     long heightOfOffset(int partition, long offset) {
-        return history.heightOfOffset(partition, offset).orElse(0L);
+        return history.heightOfOffset(partition, offset)
+                .or(() -> history.checkpoint(partition)
+                        .map(latest -> latest.checkpoint().start().head())
+                        .filter(start -> offset < start.nextOffset())
+                        .map(start -> start.height() + 1))
+                .orElse(0L);
     }
 
+    long heightOfTime(int partition, long timeMillis) {
+        return history.heightOfTime(partition, timeMillis).orElse(0L);
+    }
+
+    /** Null for height 0. */
+    @Nullable
     CertifiedHeader headerAtOrAbove(int partition, long height) {
-        CertifiedRange range = rangeAfter(partition, height - 1, 1);
-        return CertifiedHeader.of(range, range.batches().size() - 1);
+        if (height == 0) {
+            return null;
+        }
+        return history.read(partition, height - 1, 1)
+                .map(range -> CertifiedHeader.of(range, range.batches().size() - 1))
+                .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    Optional<ToClient.Logged> latestSlice(int partition, PublisherId publisher) {
-        return history.heightOfLatest(partition, publisher)
-                .map(height ->
-                        lastMatch(partition, height, slice -> slice.publisher().equals(publisher)));
+    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query) {
+        int partition = query.partition();
+        CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
+        long size = latest == null ? 0 : latest.checkpoint().here().height();
+        InclusionProof path = query.provenHeight() > 0 && query.provenHeight() <= size
+                ? history.proveHistory(partition, query.provenHeight(), size).orElse(null)
+                : null;
+        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path);
     }
 
-    /** The slice that holds this one's first sequence number, if any does, and then the publisher's latest. */
-    List<ToClient.Logged> slicesThatPassed(SliceHeader passed) {
+    /** The publisher's latest slice as {@code Logged}, or {@code Expired} if all its slices are trimmed. */
+    Optional<ToClient> latestOf(int partition, PublisherId publisher) {
+        return latestSlice(partition, publisher).map(ToClient.class::cast).or(() -> expired(partition, publisher));
+    }
+
+    /** What the log holds under the slice's first sequence number, if anything, and then the publisher's latest. */
+    List<ToClient> whatPassed(SliceHeader passed) {
         int partition = passed.partition();
         PublisherId publisher = passed.publisher();
         long sequence = passed.firstSequence();
         Optional<ToClient.Logged> holder = history.heightOfSequence(partition, publisher, sequence)
-                .map(height -> lastMatch(
+                .flatMap(height -> lastMatch(
                         partition,
                         height,
                         slice -> slice.publisher().equals(publisher) && slice.firstSequence() <= sequence));
-        var found = new ArrayList<ToClient.Logged>(2);
-        holder.ifPresent(found::add);
-        latestSlice(partition, publisher)
-                .filter(latest -> holder.isEmpty()
-                        || !holder.get().proof().header().equals(latest.proof().header()))
+        Optional<ToClient.Logged> latest = latestSlice(partition, publisher);
+
+        var found = new ArrayList<ToClient>(2);
+        holder.ifPresentOrElse(
+                found::add,
+                () -> expired(partition, publisher)
+                        .filter(trim -> latest.isEmpty()
+                                || sequence < trim.proof().entry().nextSequence())
+                        .ifPresent(found::add));
+        latest.filter(slice -> holder.isEmpty()
+                        || !holder.get().proof().header().equals(slice.proof().header()))
                 .ifPresent(found::add);
         return found;
     }
 
-    private ToClient.Logged lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
-        CertifiedRange range = rangeAfter(partition, height - 1, 1);
-        List<Slice> slices = range.first().slices();
-        for (int index = slices.size() - 1; index >= 0; index--) {
-            if (isWanted.test(slices.get(index).header())) {
-                return ToClient.Logged.of(range, 0, index);
+    private Optional<ToClient.Logged> latestSlice(int partition, PublisherId publisher) {
+        return history.heightOfLatest(partition, publisher)
+                .flatMap(height ->
+                        lastMatch(partition, height, slice -> slice.publisher().equals(publisher)));
+    }
+
+    /** Where the publisher stood at the trim point, if it had published by then. */
+    private Optional<ToClient.Expired> expired(int partition, PublisherId publisher) {
+        return history.logStart(partition)
+                .flatMap(start -> start.sequences().stream()
+                        .filter(entry -> entry.publisher().equals(publisher))
+                        .findFirst()
+                        .map(entry -> new SequenceProof(
+                                entry, new SequenceTree(start.sequences()).prove(entry), start.trim()))
+                        .map(ToClient.Expired::new));
+    }
+
+    /** Empty if the batch has just been trimmed. */
+    private Optional<ToClient.Logged> lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
+        CertifiedRange range = history.read(partition, height - 1, 1).orElse(null);
+        if (range == null && height <= history.startHeight(partition)) {
+            return Optional.empty();
+        }
+        if (range != null) {
+            List<Slice> slices = range.first().slices();
+            for (int index = slices.size() - 1; index >= 0; index--) {
+                if (isWanted.test(slices.get(index).header())) {
+                    return Optional.of(ToClient.Logged.of(range, 0, index));
+                }
             }
         }
         throw damage(partition, height, "lacks a slice that the index places there");
+    }
+
+    private CertifiedCheckpoint trimCovering(int partition, long height) {
+        return history.checkpoint(partition)
+                .filter(latest -> height <= latest.checkpoint().start().height())
+                .orElseThrow(() -> damage(partition, height, "cannot be found, and is not trimmed"));
     }
 
     private static DamagedHistoryException damage(int partition, long height, String problem) {

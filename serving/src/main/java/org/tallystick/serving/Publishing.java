@@ -3,8 +3,6 @@ package org.tallystick.serving;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.PublisherId;
@@ -76,41 +74,29 @@ final class Publishing {
      * latest slice follows, to prove how far the log has come and which session owns it.
      */
     void onPassed(SliceHeader slice) {
-        lookUp(slice, log -> log.slicesThatPassed(slice), found -> {
-            if (found.isEmpty()) {
-                refuse(slice, Refusal.UNAVAILABLE);
-            } else {
-                shard.counters.resendsAnswered.increment();
-                found.forEach(session::send);
-            }
-        });
+        session.reads.lookUp(
+                slice.partition(),
+                (log, _) -> log.whatPassed(slice),
+                found -> {
+                    if (found.isEmpty()) {
+                        refuse(slice, Refusal.UNAVAILABLE);
+                    } else {
+                        shard.counters.resendsAnswered.increment();
+                        found.forEach(session::send);
+                    }
+                },
+                problem -> refuse(slice, problem == Problem.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
     }
 
     void onRefused(SliceHeader slice, Refusal reason) {
         refuse(slice, reason);
-        if (reason == Refusal.SEQUENCE_GAP && shard.mayAnswer()) {
-            int partition = slice.partition();
-            session.reads.add(
-                    partition,
-                    shard.heights.of(partition),
-                    log -> log.latestSlice(partition, slice.publisher()),
+        if (reason == Refusal.SEQUENCE_GAP) {
+            session.reads.lookUp(
+                    slice.partition(),
+                    (log, _) -> log.latestOf(slice.partition(), slice.publisher()),
                     latest -> latest.ifPresent(session::send),
                     _ -> {});
         }
-    }
-
-    private void lookUp(
-            SliceHeader slice, Function<LogReader, List<ToClient.Logged>> read, Consumer<List<ToClient.Logged>> then) {
-        if (!shard.mayAnswer()) {
-            refuse(slice, Refusal.UNAVAILABLE);
-            return;
-        }
-        session.reads.add(
-                slice.partition(),
-                shard.heights.of(slice.partition()),
-                read,
-                then,
-                problem -> refuse(slice, problem == Problem.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
     }
 
     private void refuse(SliceHeader slice, Refusal reason) {

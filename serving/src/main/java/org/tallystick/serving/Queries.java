@@ -3,7 +3,6 @@ package org.tallystick.serving;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -23,17 +22,14 @@ final class Queries {
     }
 
     void answer(ToNode.SequenceQuery query) {
+        long id = query.id();
         int partition = query.partition();
-        answerFromLog(
-                query.id(),
-                partition,
-                new ToClient.Latest(query.id(), partition, null),
-                (log, _) -> new ToClient.Latest(
-                        query.id(),
-                        partition,
-                        log.latestSlice(partition, query.publisher())
-                                .map(ToClient.Logged::proof)
-                                .orElse(null)));
+        answerFromLog(id, partition, (log, _) -> switch (log.latestOf(partition, query.publisher())
+                .orElse(null)) {
+            case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
+            case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
+            case null, default -> new ToClient.Latest(id, partition, null, null);
+        });
     }
 
     void answer(ToNode.Locate query) {
@@ -41,8 +37,16 @@ final class Queries {
         answerFromLog(
                 query.id(),
                 partition,
-                new ToClient.Located(query.id(), partition, 0),
                 (log, _) -> new ToClient.Located(query.id(), partition, log.heightOfOffset(partition, query.offset())));
+    }
+
+    void answer(ToNode.LocateTime query) {
+        int partition = query.partition();
+        answerFromLog(
+                query.id(),
+                partition,
+                (log, _) ->
+                        new ToClient.Located(query.id(), partition, log.heightOfTime(partition, query.timeMillis())));
     }
 
     void answer(ToNode.HeadProofQuery query) {
@@ -50,8 +54,44 @@ final class Queries {
         answerFromLog(
                 query.id(),
                 partition,
-                new ToClient.HeadProof(query.id(), partition, null),
                 (log, height) -> new ToClient.HeadProof(query.id(), partition, log.headerAtOrAbove(partition, height)));
+    }
+
+    void answer(ToNode.CheckpointQuery query) {
+        answerFromLog(query.id(), query.partition(), (log, _) -> log.latestCheckpoint(query));
+    }
+
+    void answer(ToNode.Fetch fetch) {
+        long id = fetch.id();
+        int partition = fetch.partition();
+        Problem problem = session.problemWith(partition);
+        if (problem != null) {
+            fail(id, partition, problem);
+        } else if (fetch.afterHeight() >= shard.heights.of(partition)) {
+            session.send(new ToClient.Fetched(id, partition, null));
+        } else {
+            session.reads.readRange(
+                    partition,
+                    fetch.afterHeight(),
+                    fetch.softLimitBytes(),
+                    (log, bytes) -> log.fetch(fetch, bytes),
+                    found -> onFetched(id, partition, found),
+                    failure -> fail(id, partition, failure));
+        }
+    }
+
+    private void onFetched(long id, int partition, Found found) {
+        if (!shard.mayAnswer()) {
+            fail(id, partition, Problem.UNAVAILABLE);
+            return;
+        }
+        switch (found) {
+            case Found.Gone gone -> session.send(new ToClient.Trimmed(id, gone.proof()));
+            case Found.Range range -> {
+                shard.counters.deliveredBytes.add(range.delivery().sizeBytes());
+                session.send(range.delivery().reply());
+            }
+        }
     }
 
     void answer(ToNode.HeadQuery query) {
@@ -100,16 +140,11 @@ final class Queries {
                 views);
     }
 
-    private void answerFromLog(long id, int partition, ToClient ifEmpty, BiFunction<LogReader, Long, ToClient> read) {
-        Consumer<Problem> fail = problem -> session.send(new ToClient.Failed(id, partition, problem));
-        Problem problem = session.problemWith(partition);
-        long height = shard.heights.of(partition);
-        if (problem != null) {
-            fail.accept(problem);
-        } else if (height == 0) {
-            session.send(ifEmpty);
-        } else {
-            session.reads.add(partition, height, log -> read.apply(log, height), session::send, fail);
-        }
+    private void answerFromLog(long id, int partition, BiFunction<LogReader, Long, ToClient> read) {
+        session.reads.lookUp(partition, read, session::send, problem -> fail(id, partition, problem));
+    }
+
+    private void fail(long id, int partition, Problem problem) {
+        session.send(new ToClient.Failed(id, partition, problem));
     }
 }

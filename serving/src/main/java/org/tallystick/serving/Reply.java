@@ -1,37 +1,51 @@
 package org.tallystick.serving;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A message for clients, encoded at most once however many of them get it. Thread-safe. */
 public final class Reply {
     private static final int PROOF_BYTES = 1536;
 
-    private final ToClient message;
+    private final @Nullable ToClient message;
     private volatile byte @Nullable [] bytes;
 
     public Reply(ToClient message) {
         this.message = message;
     }
 
+    /** A message that ends in a stored range, which the node need not decode. */
+    Reply(Encodable prefix, EncodedRange range) {
+        byte[] start = prefix.encode();
+        message = null;
+        bytes = new ByteWriter(start.length + range.bytes().length)
+                .raw(start)
+                .raw(range.bytes())
+                .array();
+    }
+
+    /** It may have to be decoded, so send {@link #bytes} where that will do. */
     public ToClient message() {
-        return message;
+        return message != null ? message : ByteReader.decode(bytes(), ToClient::read);
     }
 
     /** The frame's body. It is shared, so do not change it. */
     public byte[] bytes() {
         byte[] encoded = bytes;
         if (encoded == null) {
-            var out = new ByteWriter(expectedBytes());
-            message.write(out);
-            encoded = out.toArray();
+            ToClient known = Objects.requireNonNull(message);
+            encoded = new ByteWriter(expectedBytes(known)).put(known).toArray();
             bytes = encoded;
         }
         return encoded;
     }
 
-    private int expectedBytes() {
+    private static int expectedBytes(ToClient message) {
         return switch (message) {
             case ToClient.Deliver deliver -> deliver.range().sizeBytes() + PROOF_BYTES;
             case ToClient.Logged _ -> PROOF_BYTES;

@@ -14,6 +14,14 @@ public interface ServingHost {
     /** Runs a task that may wait for the disk, on another thread. A shard has at most 16 unfinished. Drops none. */
     void read(Runnable task);
 
+    /**
+     * The same for reads of old history, which may take long and are never urgent. A host that runs them on threads of
+     * their own keeps them from delaying the others. A shard has at most 4 unfinished.
+     */
+    default void readBacklog(Runnable task) {
+        read(task);
+    }
+
     /** Runs a short task on the replica's thread. A connection has at most one unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);
 

@@ -13,7 +13,7 @@ public final class Session {
     static final int MAX_UNREAD_BYTES = 16 * Limits.MIB;
 
     final Shard shard;
-    final DiskReads.Queue reads;
+    final SessionReads reads;
     final Publishing publishing;
     final Subscriptions subscriptions;
     private final Queries queries;
@@ -26,7 +26,7 @@ public final class Session {
     Session(Shard shard, AppId app, ClientLink link) {
         this.shard = shard;
         this.link = link;
-        this.reads = shard.reads.newQueue();
+        this.reads = new SessionReads(this);
         this.publishing = new Publishing(this, app);
         this.subscriptions = new Subscriptions(this);
         this.queries = new Queries(this);
@@ -43,6 +43,9 @@ public final class Session {
             case ToNode.Credit credit -> subscriptions.addCredit(credit.bytes());
             case ToNode.SequenceQuery query -> queries.answer(query);
             case ToNode.Locate query -> queries.answer(query);
+            case ToNode.LocateTime query -> queries.answer(query);
+            case ToNode.CheckpointQuery query -> queries.answer(query);
+            case ToNode.Fetch query -> queries.answer(query);
             case ToNode.HeadQuery query -> queries.answer(query);
             case ToNode.HeadProofQuery query -> queries.answer(query);
             case ToNode.StatusQuery query -> queries.answer(query);
@@ -55,6 +58,7 @@ public final class Session {
     public void onWritable() {
         if (!isClosed && link.isWritable()) {
             clearUnread();
+            reads.resume();
             subscriptions.catchUp();
             shard.settle();
         }
@@ -80,10 +84,7 @@ public final class Session {
         if (isClosed || isOverrun) {
             return;
         }
-        if (!isUnsettled) {
-            isUnsettled = true;
-            shard.settleLater(this);
-        }
+        settleLater();
         if (!link.isWritable()) {
             // The shard's bound spares a client that has only just fallen behind: others have filled it.
             isOverrun = unreadBytes > MAX_UNREAD_BYTES
@@ -112,7 +113,15 @@ public final class Session {
         return shard.heights.isHosted(partition) ? null : Problem.UNKNOWN_PARTITION;
     }
 
+    void settleLater() {
+        if (!isUnsettled) {
+            isUnsettled = true;
+            shard.settleLater(this);
+        }
+    }
+
     void settle() {
+        subscriptions.catchUp();
         isUnsettled = false;
         if (isOverrun) {
             drop("the client has stopped reading its answers");

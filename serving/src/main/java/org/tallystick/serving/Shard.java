@@ -20,16 +20,24 @@ public final class Shard {
     /** What all its clients that have stopped reading may hold up together. */
     static final long MAX_UNREAD_BYTES = 128L * Limits.MIB;
 
+    static final int MAX_PROMPT_READS = 16;
+    static final int MAX_BACKLOG_READS = 4;
+
     final Inspector inspector;
     final ServingHost host;
     final ShardThread thread;
     final Counters counters;
-    final DiskReads reads;
+    final History history;
+    final DiskReads promptReads;
+    final DiskReads backlogReads;
     final Feeds feeds;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
     Heights heights;
     Standing standing = Standing.CATCHING_UP;
+    /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
+    int standingChanges;
+
     long unreadBytes;
 
     private final Set<Session> sessions = new LinkedHashSet<>();
@@ -51,7 +59,9 @@ public final class Shard {
         this.heights = heights;
         this.feeds = new Feeds(recentBytes);
         this.acknowledgements = new Acknowledgements(counters);
-        this.reads = new DiskReads(history, host, thread, counters, this::settle);
+        this.history = history;
+        this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS);
+        this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
     }
 
     /** Starts serving a connection on which {@code app} has proven its key and credential. */
@@ -96,10 +106,10 @@ public final class Shard {
 
     void onStanding(Standing changed) {
         standing = changed;
+        standingChanges++;
         var reply = new Reply(new ToClient.StandingIs(changed));
         for (Session session : sessions) {
             session.send(reply);
-            session.subscriptions.catchUp();
         }
     }
 

@@ -21,7 +21,6 @@ final class Subscriptions {
 
     private static final int MAX_READS = 4;
     private static final int MIN_READ_BYTES = 16 * Limits.KIB;
-    private static final int MAX_READ_BYTES = 512 * Limits.KIB;
     private static final long MAX_CREDIT_BYTES = 1L << 40;
 
     private final Session session;
@@ -80,15 +79,16 @@ final class Subscriptions {
         if (subscription.height >= announcement.lastHeight) {
             return true;
         }
-        if (!subscription.isCatchingUp && mayDeliver(subscription)) {
-            // It was at the head, as it would be catching up otherwise.
+        if (subscription.isCatchingUp) {
+            return false;
+        }
+        // Announcements have a gap where the replica jumped to a trim point. The disk then has the proof.
+        if (announcement.holdsBatchAfter(subscription.height) && mayDeliver(subscription)) {
             deliver(subscription, announcement.after(subscription.height));
             return true;
         }
-        if (!subscription.isCatchingUp) {
-            // What stops it now also ends in a call to catchUp: credit, a drained link or a change of standing.
-            queueIfBehind(subscription);
-        }
+        queueIfBehind(subscription);
+        session.settleLater();
         return false;
     }
 
@@ -121,37 +121,49 @@ final class Subscriptions {
         int partition = subscription.partition;
         long after = subscription.height;
         boolean isGovernance = isGovernance(subscription);
-        int limitBytes = isGovernance ? MAX_READ_BYTES : Math.clamp(creditBytes / 2, MIN_READ_BYTES, MAX_READ_BYTES);
+        int limitBytes =
+                isGovernance ? Integer.MAX_VALUE : Math.clamp(creditBytes / 2, MIN_READ_BYTES, Integer.MAX_VALUE);
         reads++;
-        session.reads.add(
+        session.reads.readRange(
                 partition,
-                after + 1,
-                log -> StoredRange.read(log, partition, after, limitBytes),
-                stored -> {
+                after,
+                limitBytes,
+                (log, bytes) -> log.deliveryAfter(partition, after, bytes),
+                found -> {
                     reads--;
-                    if (isGovernance) {
-                        shard.governance.remember(after, stored);
+                    switch (found) {
+                        case Found.Range range -> onRead(subscription, range);
+                        case Found.Gone gone -> end(subscription, new ToClient.Trimmed(subscription.id, gone.proof()));
                     }
-                    onRead(subscription, stored.delivery());
                     catchUp();
                 },
                 problem -> {
                     reads--;
-                    if (!subscription.isEnded) {
-                        unsubscribe(partition);
-                        session.send(new ToClient.Failed(subscription.id, partition, problem));
-                    }
+                    end(subscription, new ToClient.Failed(subscription.id, partition, problem));
                     catchUp();
                 });
     }
 
+    private void end(Subscription subscription, ToClient why) {
+        if (!subscription.isEnded) {
+            unsubscribe(subscription.partition);
+            session.send(
+                    shard.mayAnswer()
+                            ? why
+                            : new ToClient.Failed(subscription.id, subscription.partition, Problem.UNAVAILABLE));
+        }
+    }
+
     /** A finished read is sent even if the credit has run out since: live partitions could starve it otherwise. */
-    private void onRead(Subscription subscription, Delivery delivery) {
+    private void onRead(Subscription subscription, Found.Range range) {
+        if (isGovernance(subscription)) {
+            shard.governance.remember(subscription.height, range);
+        }
         if (subscription.isEnded) {
             return;
         }
         if (shard.mayAnswer()) {
-            advance(subscription, delivery);
+            advance(subscription, range.delivery());
         } else {
             queueIfBehind(subscription);
         }

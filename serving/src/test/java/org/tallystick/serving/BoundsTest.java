@@ -44,7 +44,7 @@ class BoundsTest {
         List<FakeClient> clients =
                 IntStream.range(0, 100).mapToObj(_ -> node.connect(node.bank)).toList();
         clients.forEach(client -> client.ask(new ToNode.Locate(1, 1, 0)));
-        assertThat(node.reads).hasSize(DiskReads.MAX_RUNNING);
+        assertThat(node.reads).hasSize(Shard.MAX_PROMPT_READS);
 
         node.run();
 

@@ -21,6 +21,14 @@ public interface History {
      */
     Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes);
 
+    /**
+     * Like {@link #read}, for a range that is only passed on: a store can copy checksummed bytes without decoding and
+     * hashing them. It should end no later than the first certificate at or above {@code untilHeight}.
+     */
+    default Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return read(partition, afterHeight, softLimitBytes).map(EncodedRange::of);
+    }
+
     /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */
     default Optional<CertifiedCheckpoint> checkpoint(int partition) {
         return Optional.empty();

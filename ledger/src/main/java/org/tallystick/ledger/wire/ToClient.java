@@ -7,13 +7,16 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 
 /**
@@ -74,11 +77,24 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    /** A publisher's latest slice, or null if the node knows none. A liar can show an older one, or none. */
-    record Latest(long id, int partition, @Nullable SliceProof proof) implements ToClient {
+    /**
+     * A publisher's latest slice. A liar can show an older one, or none.
+     *
+     * @param proof null if the node holds no slice of the publisher
+     * @param expired if all its slices are trimmed, where it stood at the trim point; otherwise null
+     */
+    record Latest(
+            long id,
+            int partition,
+            @Nullable SliceProof proof,
+            @Nullable SequenceProof expired) implements ToClient {
+        public Latest(long id, int partition, @Nullable SliceProof proof) {
+            this(id, partition, proof, null);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(4).i64(id).u32(partition).optional(proof);
+            out.u8(4).i64(id).u32(partition).optional(proof).optional(expired);
         }
     }
 
@@ -92,13 +108,16 @@ public sealed interface ToClient extends Encodable {
 
     /** A subscription's next batches. The first follows the last one delivered, or the height subscribed after. */
     record Deliver(CertifiedRange range) implements ToClient {
+        /** What precedes the range's own bytes. */
+        public static final Encodable PREFIX = out -> out.u8(6);
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(6).put(range);
+            out.put(PREFIX).put(range);
         }
     }
 
-    /** The height of the batch that holds the offset, or 0 if the node's log does not reach it yet. */
+    /** The height of the batch asked for: 0 if the log does not reach it yet, and the lowest kept if it is trimmed. */
     record Located(long id, int partition, long height) implements ToClient {
         @Override
         public void write(ByteWriter out) {
@@ -144,12 +163,60 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** Answers a {@link ToNode.Fetch}, or ends a subscription, whose next batch is at or below the trim point. */
+    record Trimmed(long id, CertifiedCheckpoint proof) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(13).i64(id).put(proof);
+        }
+    }
+
+    /**
+     * @param proof null if the partition has no checkpoint yet
+     * @param path from the chain hash at the height asked about to the checkpoint's history root; null if none was asked
+     *     for, or that height is trimmed or above the checkpoint
+     */
+    record LatestCheckpoint(
+            long id,
+            int partition,
+            @Nullable CertifiedCheckpoint proof,
+            @Nullable InclusionProof path) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(14).i64(id).u32(partition).optional(proof).optional(path);
+        }
+    }
+
+    /** The batches that follow the height asked for, or null if the node has none yet. */
+    record Fetched(long id, int partition, @Nullable CertifiedRange range) implements ToClient {
+        /** What precedes the range's own bytes. */
+        public static Encodable prefix(long id, int partition) {
+            return out -> out.u8(15).i64(id).u32(partition).bool(true);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(15).i64(id).u32(partition).optional(range);
+        }
+    }
+
+    /**
+     * Takes the place of a {@link Logged} whose slice is trimmed. It proves that every sequence number below the entry's
+     * was logged, though no longer with which bytes.
+     */
+    record Expired(SequenceProof proof) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(16).put(proof);
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()));
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
             case 3 -> new Refused(PublisherId.read(in), in.u32(), in.u64(), in.oneOf(Refusal.values()));
-            case 4 -> new Latest(in.i64(), in.u32(), in.optional(SliceProof::read));
+            case 4 -> new Latest(in.i64(), in.u32(), in.optional(SliceProof::read), in.optional(SequenceProof::read));
             case 5 -> new Subscribed(in.i64());
             case 6 -> new Deliver(CertifiedRange.read(in));
             case 7 -> new Located(in.i64(), in.u32(), in.u64());
@@ -158,6 +225,12 @@ public sealed interface ToClient extends Encodable {
             case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(Problem.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));
+            case 13 -> new Trimmed(in.i64(), CertifiedCheckpoint.read(in));
+            case 14 ->
+                new LatestCheckpoint(
+                        in.i64(), in.u32(), in.optional(CertifiedCheckpoint::read), in.optional(InclusionProof::read));
+            case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
+            case 16 -> new Expired(SequenceProof.read(in));
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

@@ -106,6 +106,39 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /**
+     * Asks for a partition's latest checkpoint. Answered by {@link ToClient.LatestCheckpoint}.
+     *
+     * @param provenHeight a height whose chain hash the checkpoint should be shown to extend, or 0
+     */
+    record CheckpointQuery(long id, int partition, long provenHeight) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(11).i64(id).u32(partition).i64(provenHeight);
+        }
+    }
+
+    /** Asks for the first kept batch whose time is not before this. Answered by {@link ToClient.Located}. */
+    record LocateTime(long id, int partition, long timeMillis) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(12).i64(id).u32(partition).i64(timeMillis);
+        }
+    }
+
+    /**
+     * Asks for one range, without a subscription or credit. Answered by {@link ToClient.Fetched} or {@link
+     * ToClient.Trimmed}. A range ends at a certificate, so it may stop short of either bound, or run past it.
+     *
+     * @param untilHeight the range goes no further than the first certificate at or above this
+     */
+    record Fetch(long id, int partition, long afterHeight, long untilHeight, int softLimitBytes) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(13).i64(id).u32(partition).i64(afterHeight).i64(untilHeight).u32(softLimitBytes);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
@@ -118,6 +151,9 @@ public sealed interface ToNode extends Encodable {
             case 8 -> new HeadProofQuery(in.i64(), in.u32());
             case 9 -> new Ping(in.i64());
             case 10 -> new StatusQuery(in.i64(), in.bool());
+            case 11 -> new CheckpointQuery(in.i64(), in.u32(), in.u64());
+            case 12 -> new LocateTime(in.i64(), in.u32(), in.u64());
+            case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
             default -> throw new MalformedException("unknown kind of client request");
         };
     }
