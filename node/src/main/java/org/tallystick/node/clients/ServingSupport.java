@@ -50,6 +50,11 @@ public final class ServingSupport implements ServingHost {
     }
 
     @Override
+    public void readBacklog(Runnable task) {
+        readers.readBacklog(task);
+    }
+
+    @Override
     public void withReplica(Consumer<Replica> task) {
         queries.add(task);
     }

@@ -11,12 +11,13 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.node.peers.PeerSender;
 
-/** The threads that read old batches. Clients and peers each have their own, so neither can hold up the other. */
+/** The threads that read old batches. Live clients, returning ones and peers each have their own, so none holds up another. */
 public final class Readers implements AutoCloseable {
     private static final int PEER_THREADS = 2;
     private static final int MAX_QUERIES_PER_PEER = 8;
 
     private final ExecutorService forClients;
+    private final ExecutorService forBacklogs;
     private final ExecutorService forPeers;
     private final HistoryServer server;
     private final PeerSender peers;
@@ -30,6 +31,7 @@ public final class Readers implements AutoCloseable {
         var failures = new Warnings();
         Thread.UncaughtExceptionHandler onFailure = (_, e) -> failures.warn("A read of the log failed.", e);
         forClients = Threads.pool("client-reads", clientThreads, onFailure);
+        forBacklogs = Threads.pool("backlog-reads", clientThreads, onFailure);
         forPeers = Threads.pool("peer-reads", PEER_THREADS, onFailure);
         server = new HistoryServer(history, this::onDamage);
         queriesByPeer = Stream.generate(AtomicInteger::new).limit(members).toList();
@@ -39,6 +41,11 @@ public final class Readers implements AutoCloseable {
     /** Serving bounds how many it asks for. */
     public void readForClient(Runnable read) {
         forClients.execute(read);
+    }
+
+    /** For subscribers that are far behind. However many they are, they get these threads and no more. */
+    public void readBacklog(Runnable read) {
+        forBacklogs.execute(read);
     }
 
     /** Drops the query if the peer has too many waiting. */
@@ -64,6 +71,7 @@ public final class Readers implements AutoCloseable {
     @Override
     public void close() {
         forClients.close();
+        forBacklogs.close();
         forPeers.close();
     }
 }
