@@ -3,13 +3,12 @@ package org.tallystick.acceptance.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
@@ -38,7 +37,8 @@ final class Examiner implements AutoCloseable {
     private final Map<TopicPartition, Long> acknowledged;
     private final Set<TopicPartition> answeredInFull = ConcurrentHashMap.newKeySet();
     private final List<String> unmarkedStaleAnswers = new CopyOnWriteArrayList<>();
-    private final Deque<TallyClient> clients = new ArrayDeque<>();
+    private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
+    private final Set<TallyClient> finished = ConcurrentHashMap.newKeySet();
 
     Examiner(Trial trial, int member, Identity app, Map<TopicPartition, Long> acknowledged) {
         this.trial = trial;
@@ -49,7 +49,14 @@ final class Examiner implements AutoCloseable {
 
     void awaitCompleteAnswers() {
         Wait.until(() -> "member " + member + " had answered in full, which it did only for " + answeredInFull, () -> {
-            ask();
+            for (TallyClient client : finished) {
+                finished.remove(client);
+                clients.remove(client);
+                client.close();
+            }
+            if (clients.size() < MAX_OPEN_CLIENTS) {
+                ask();
+            }
             Wait.pass(ATTEMPT);
             return !unmarkedStaleAnswers.isEmpty() || answeredInFull.size() == acknowledged.size();
         });
@@ -74,13 +81,14 @@ final class Examiner implements AutoCloseable {
                     }
                 }));
         clients.add(client);
-        if (clients.size() > MAX_OPEN_CLIENTS) {
-            clients.remove().close();
-        }
+        var unanswered = new AtomicInteger(acknowledged.size());
         Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
         acknowledged.forEach((partition, end) -> publisher
                 .nextSequence(partition)
                 .whenComplete((next, error) -> {
+                    if (unanswered.decrementAndGet() == 0) {
+                        finished.add(client);
+                    }
                     if (error != null
                             && !(Wait.cause(error) instanceof ClientException denial
                                     && denial.failure() == Failure.NO_SUCH_TOPIC)) {

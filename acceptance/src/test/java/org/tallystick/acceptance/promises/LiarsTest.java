@@ -7,7 +7,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,21 +36,11 @@ class LiarsTest {
     @Test
     void everyMessageIsLoggedOnceAndReadAlikeWhileTwoMembersTellEachKindOfLie() throws Exception {
         try (var trial = Trial.ofSeven(folder)) {
-            var publishers = IntStream.range(0, 7).mapToObj(trial::publisherAt).toList();
             try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
                 load.awaitProgress();
                 for (Fault lie :
                         List.of(Fault.EQUIVOCATE, Fault.CENSOR, Fault.DRAG, Fault.STALE, Fault.TAMPER, Fault.SPAM)) {
-                    // The liars lose their partitions to honest leaders, so each lie gets fresh ones to work on.
-                    var fresh = trial.createTopic(lie.label(), 7);
-                    try (var episode = trial.begin(lie, DRAG, LIARS)) {
-                        Wait.until(lie + " had taken effect", () -> {
-                            publishers.forEach(publisher -> publisher.sendToEach(fresh));
-                            publishers.forEach(RecordedPublisher::awaitAnswers);
-                            load.awaitProgress();
-                            return episode.fired() > 0;
-                        });
-                    }
+                    endure(lie, trial, load);
                 }
             }
             trial.judge();
@@ -124,6 +113,28 @@ class LiarsTest {
             assertThat(second.sequence()).isEqualTo(1);
             assertThat(second.offset()).isEqualTo(3);
             trial.judge();
+        }
+    }
+
+    /** Liars soon lose their partitions and their clients, so each lie gets fresh ones to work on. */
+    private static void endure(Fault lie, Trial trial, Load load) {
+        var fresh = trial.createTopic(lie.label(), 7);
+        var publishers = List.of(
+                trial.publisherAt(1),
+                trial.publisherAt(5),
+                // Member 1 censors the apps of member 2, and this one starts out at its censor.
+                trial.publisher(trial.newApp(2), ClientOptions.DEFAULT.withHome(1), PublisherOptions.DEFAULT));
+        try (var episode = trial.begin(lie, DRAG, LIARS);
+                var atALiar = trial.subscriber(4, ClientOptions.DEFAULT).fromStart(fresh)) {
+            Wait.until(lie + " had taken effect", () -> {
+                publishers.forEach(publisher -> publisher.sendToEach(fresh));
+                publishers.forEach(RecordedPublisher::awaitAnswers);
+                load.awaitProgress();
+                return episode.fired() > 0;
+            });
+            var ends = trial.acknowledgedEnds();
+            ends.keySet().retainAll(fresh);
+            atALiar.awaitOffsets(ends);
         }
     }
 
