@@ -2,17 +2,17 @@ package org.tallystick.acceptance.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
-import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -24,12 +24,12 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Standing;
 
 /**
- * Asks one member alone, over and over with fresh clients, how far the log has come for a publisher who wrote all of it.
- * An answer that falls short of what was acknowledged is stale, and must come with the warning that it may be.
+ * Asks one member alone how far the log has come for a publisher who wrote all of it. An answer that falls short of what
+ * was acknowledged is stale, and must come with the warning that it may be. Several clients ask without a pause, so
+ * that questions are on their way whenever the member's standing changes.
  */
 final class Examiner implements AutoCloseable {
-    private static final Duration ATTEMPT = Duration.ofMillis(100);
-    private static final int MAX_OPEN_CLIENTS = 20;
+    private static final int THREADS = 4;
 
     private final Trial trial;
     private final int member;
@@ -37,69 +37,91 @@ final class Examiner implements AutoCloseable {
     private final Map<TopicPartition, Long> acknowledged;
     private final Set<TopicPartition> answeredInFull = ConcurrentHashMap.newKeySet();
     private final List<String> unmarkedStaleAnswers = new CopyOnWriteArrayList<>();
-    private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
-    private final Set<TallyClient> finished = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger staleAnswers = new AtomicInteger();
+    private final List<Thread> threads;
 
     Examiner(Trial trial, int member, Identity app, Map<TopicPartition, Long> acknowledged) {
         this.trial = trial;
         this.member = member;
         this.app = app;
         this.acknowledged = acknowledged;
+        this.threads = IntStream.range(0, THREADS)
+                .mapToObj(_ -> Thread.ofVirtual().unstarted(this::keepAsking))
+                .toList();
+        threads.forEach(Thread::start);
+    }
+
+    /** Shows that the questions can draw out a stale answer at all. */
+    void awaitStaleAnswers() {
+        Wait.until(
+                "member " + member + " had answered from its old disk",
+                () -> staleAnswers.get() >= 2 * THREADS * acknowledged.size());
     }
 
     void awaitCompleteAnswers() {
-        Wait.until(() -> "member " + member + " had answered in full, which it did only for " + answeredInFull, () -> {
-            for (TallyClient client : finished) {
-                finished.remove(client);
-                clients.remove(client);
-                client.close();
-            }
-            if (clients.size() < MAX_OPEN_CLIENTS) {
-                ask();
-            }
-            Wait.pass(ATTEMPT);
-            return !unmarkedStaleAnswers.isEmpty() || answeredInFull.size() == acknowledged.size();
-        });
-        assertThat(unmarkedStaleAnswers).isEmpty();
+        Wait.until(
+                () -> "member " + member + " had answered in full, which it did only for " + answeredInFull,
+                () -> answeredInFull.size() == acknowledged.size());
     }
 
     @Override
     public void close() {
-        clients.forEach(TallyClient::close);
+        threads.forEach(Thread::interrupt);
+        Wait.until("the questions had stopped", () -> threads.stream().noneMatch(Thread::isAlive));
+        assertThat(unmarkedStaleAnswers).isEmpty();
     }
 
-    private void ask() {
-        var standing = new AtomicReference<@Nullable Standing>();
-        TallyClient client =
-                trial.connect(app, ClientOptions.DEFAULT.withOnlyMember(member).withListener(new MemberListener() {
-                    @Override
-                    public void onLeft(MemberChange change) {}
+    /** Each round has a fresh client, which cannot answer from memory. */
+    private void keepAsking() {
+        while (!Thread.currentThread().isInterrupted()) {
+            var warnings = new LastStanding();
+            try (var client = trial.connect(
+                    app, ClientOptions.DEFAULT.withOnlyMember(member).withListener(warnings))) {
+                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+                var answers = acknowledged.keySet().stream()
+                        .map(partition -> publisher
+                                .nextSequence(partition)
+                                .handle((next, error) -> judge(partition, next, error, warnings.standing)))
+                        .toArray(CompletableFuture<?>[]::new);
+                CompletableFuture.allOf(answers).get();
+            } catch (InterruptedException e) {
+                return;
+            } catch (ExecutionException e) {
+                throw new AssertionError(e);
+            }
+        }
+    }
 
-                    @Override
-                    public void onUsing(int group, int used, Standing now) {
-                        standing.set(now);
-                    }
-                }));
-        clients.add(client);
-        var unanswered = new AtomicInteger(acknowledged.size());
-        Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
-        acknowledged.forEach((partition, end) -> publisher
-                .nextSequence(partition)
-                .whenComplete((next, error) -> {
-                    if (unanswered.decrementAndGet() == 0) {
-                        finished.add(client);
-                    }
-                    if (error != null
-                            && !(Wait.cause(error) instanceof ClientException denial
-                                    && denial.failure() == Failure.NO_SUCH_TOPIC)) {
-                        return;
-                    }
-                    if (error == null && next >= end) {
-                        answeredInFull.add(partition);
-                    } else if (standing.get() != Standing.CUT_OFF) {
-                        unmarkedStaleAnswers.add("%s holds %d messages, but as %s it answered %s"
-                                .formatted(partition, end, standing.get(), error == null ? next : error));
-                    }
-                }));
+    /** Returns whether there was an answer to judge. To refuse the question is always right. */
+    private boolean judge(
+            TopicPartition partition, @Nullable Long next, @Nullable Throwable error, @Nullable Standing standing) {
+        if (error != null
+                && !(Wait.cause(error) instanceof ClientException denial
+                        && denial.failure() == Failure.NO_SUCH_TOPIC)) {
+            return false;
+        }
+        long end = acknowledged.getOrDefault(partition, 0L);
+        if (next != null && next >= end) {
+            answeredInFull.add(partition);
+            return true;
+        }
+        staleAnswers.incrementAndGet();
+        if (standing != Standing.CUT_OFF) {
+            unmarkedStaleAnswers.add("%s holds %d messages, but as %s it answered %s"
+                    .formatted(partition, end, standing, next == null ? error : next));
+        }
+        return true;
+    }
+
+    private static final class LastStanding implements MemberListener {
+        volatile @Nullable Standing standing;
+
+        @Override
+        public void onLeft(MemberChange change) {}
+
+        @Override
+        public void onUsing(int group, int member, Standing now) {
+            standing = now;
+        }
     }
 }

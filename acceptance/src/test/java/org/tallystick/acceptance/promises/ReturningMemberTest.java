@@ -65,7 +65,11 @@ class ReturningMemberTest {
                 reader.awaitOffsets(inBackup);
                 assertThat(reader.notMarkedStale).hasValue(0);
             }
-            questionItWhileItReturns(trial, publisher, cutOff);
+            try (var examiner = new Examiner(trial, RETURNING, publisher.app(), trial.acknowledgedEnds())) {
+                examiner.awaitStaleAnswers();
+                cutOff.close();
+                examiner.awaitCompleteAnswers();
+            }
             expectItToVote(trial, publisher, partitions);
         }
     }
@@ -74,21 +78,15 @@ class ReturningMemberTest {
     private static void returnAsTheFifth(
             Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Trial.Episode absence) {
         trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
-            questionItWhileItReturns(trial, publisher, absence);
+            try (var examiner = new Examiner(trial, RETURNING, publisher.app(), trial.acknowledgedEnds())) {
+                absence.close();
+                examiner.awaitCompleteAnswers();
+            }
             var waiting = publisher.sendToEach(partitions);
             Wait.pass(Wait.REFUSAL_WATCH);
             assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
         });
         publisher.awaitAnswers();
-    }
-
-    /** Keeps asking the member alone what it holds, from before it returns until it has answered in full. */
-    private static void questionItWhileItReturns(Trial trial, RecordedPublisher publisher, Trial.Episode absence) {
-        var ends = trial.acknowledgedEnds();
-        try (var examiner = new Examiner(trial, RETURNING, publisher.app(), ends)) {
-            absence.close();
-            examiner.awaitCompleteAnswers();
-        }
     }
 
     private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions)
