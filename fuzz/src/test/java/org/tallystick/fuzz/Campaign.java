@@ -26,8 +26,12 @@ record Campaign(List<Target> targets, Path folder) {
                 : Arrays.stream(args).skip(3).map(Target::labelled).toList();
         List<Callable<Boolean>> runs = targets.stream()
                 .<Callable<Boolean>>map(target -> () -> {
-                    Outcome outcome = new Campaign(List.of(target), Path.of(args[0], target.label()))
-                            .run(Integer.parseInt(args[1]), List.of());
+                    Path folder = Path.of(args[0], target.label());
+                    int seconds = Integer.parseInt(args[1]);
+                    Outcome outcome = System.getenv("FUZZ_BLIND") != null
+                                    && target.label().startsWith("lying")
+                            ? BlindRun.run(target, folder, seconds)
+                            : new Campaign(List.of(target), folder).run(seconds, List.of());
                     System.out.printf("%-16s %s%n", target.label(), outcome.summary());
                     return outcome.isClean();
                 })

@@ -4,7 +4,6 @@ import java.util.List;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.simulator.machine.Conduct;
-import org.tallystick.simulator.world.Founders;
 
 /** A member edits what it tells its peers, and signs the result. Real replicas must keep every promise, and finish. */
 final class LyingPeerSubject implements Subject {
@@ -28,14 +27,6 @@ final class LyingPeerSubject implements Subject {
     }
 
     private static PeerMessage signed(PeerMessage message) {
-        Founders founders = Recording.FOUNDERS;
-        return message instanceof Envelope envelope
-                ? Envelope.sign(
-                        founders.roster(),
-                        0,
-                        Story.SUSPECT,
-                        founders.nodeKeys(Story.SUSPECT).signing(),
-                        envelope.statements())
-                : message;
+        return message instanceof Envelope envelope ? Story.signedBySuspect(envelope.statements()) : message;
     }
 }

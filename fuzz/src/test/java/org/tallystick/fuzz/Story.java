@@ -3,12 +3,15 @@ package org.tallystick.fuzz;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.World;
 
 /**
@@ -28,6 +31,12 @@ final class Story {
 
     Story(Conduct suspectsConduct) {
         exchange.member(SUSPECT).setConduct(suspectsConduct);
+    }
+
+    static Envelope signedBySuspect(List<Statement> statements) {
+        Founders founders = Founders.of(MEMBERS);
+        return Envelope.sign(
+                founders.roster(), 0, SUSPECT, founders.nodeKeys(SUSPECT).signing(), statements);
     }
 
     void play() {

@@ -6,10 +6,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 
@@ -18,9 +21,9 @@ import org.tallystick.ledger.crypto.Digest;
  * signature; a real message with one field changed often does, and so reaches the code behind the checks.
  */
 final class Tampering<M extends Encodable> {
-    private static final int EDIT_BYTES = 7;
+    static final int EDIT_BYTES = 7;
     private static final int MAX_EDITS = 24;
-    private static final int KINDS = 13;
+    private static final int KINDS = 20;
     private static final long[] EXTREMES = {0, 1, 255, Integer.MAX_VALUE, 1L << 32, (1L << 62) - 1, Long.MAX_VALUE, -1};
 
     private enum Action {
@@ -30,7 +33,9 @@ final class Tampering<M extends Encodable> {
         SET_LONG,
         COPY_FROM_EARLIER,
         REPEAT_EARLIER,
-        DROP
+        DROP,
+        /** Changes one field or list, wherever its bytes lie. */
+        CHANGE_A_PART
     }
 
     /** Applies to {@code count} messages of one kind, from the {@code first}, and perhaps sends the original too. */
@@ -38,6 +43,7 @@ final class Tampering<M extends Encodable> {
             int kind, int first, int count, Action action, boolean keepsOriginal, int position, int value) {}
 
     private final Function<ByteReader, M> read;
+    private final Mutator mutator = new Mutator();
     private final List<Edit> edits = new ArrayList<>();
     private final Map<Integer, List<byte[]>> seenByKind = new HashMap<>();
 
@@ -67,12 +73,30 @@ final class Tampering<M extends Encodable> {
                 .toList();
     }
 
+    /** Mostly changes of parts, starting with early messages, because some kinds are rare. */
+    static byte[] randomInput(RandomGenerator random) {
+        var input = new ByteWriter();
+        for (int edits = random.nextInt(1, MAX_EDITS + 1); edits > 0; edits--) {
+            Action action = random.nextInt(4) == 0
+                    ? Action.values()[random.nextInt(Action.values().length)]
+                    : Action.CHANGE_A_PART;
+            input.u8(random.nextInt(KINDS))
+                    .u8(random.nextInt(1 << random.nextInt(9)))
+                    .u8(1 + random.nextInt(1 << random.nextInt(8)));
+            input.u8(2 * action.ordinal() + random.nextInt(2))
+                    .u16(random.nextInt(1 << 16))
+                    .u8(random.nextInt(256));
+        }
+        return input.toArray();
+    }
+
     /** What arrives instead of this message. Edits that no longer decode are dropped, as a receiver would drop them. */
     List<M> apply(M message) {
         byte[] original = message.encode();
         List<byte[]> seen = seenByKind.computeIfAbsent((int) original[0], _ -> new ArrayList<>());
         int number = seen.size();
         seen.add(original);
+        mutator.observe(message);
         byte[] bytes = original.clone();
         boolean keepsOriginal = false;
         for (Edit edit : edits) {
@@ -80,7 +104,9 @@ final class Tampering<M extends Encodable> {
                     && number >= edit.first
                     && number < edit.first + edit.count
                     && bytes.length > 0) {
-                bytes = edited(bytes, edit, seen.get(edit.value % seen.size()));
+                bytes = edit.action == Action.CHANGE_A_PART
+                        ? withAPartChanged(bytes, edit)
+                        : edited(bytes, edit, seen.get(edit.value % seen.size()));
                 keepsOriginal |= edit.keepsOriginal;
             }
         }
@@ -90,6 +116,13 @@ final class Tampering<M extends Encodable> {
         return Stream.concat(
                         Decoding.strictly(bytes, read).stream(), keepsOriginal ? Stream.of(message) : Stream.empty())
                 .toList();
+    }
+
+    private byte[] withAPartChanged(byte[] bytes, Edit edit) {
+        var choices = new Random((edit.position * 256L + edit.value) * 0x9E3779B97F4A7C15L);
+        return Decoding.strictly(bytes, read)
+                .map(message -> mutator.mutate(message, choices))
+                .orElse(bytes);
     }
 
     private static byte[] edited(byte[] bytes, Edit edit, byte[] earlier) {
@@ -103,7 +136,7 @@ final class Tampering<M extends Encodable> {
             case SET_LONG -> ByteBuffer.allocate(Long.BYTES).putLong(extreme).array();
             case COPY_FROM_EARLIER ->
                 Arrays.copyOfRange(earlier, Math.min(at, earlier.length), Math.min(at + Digest.BYTES, earlier.length));
-            case REPEAT_EARLIER, DROP -> new byte[0];
+            case REPEAT_EARLIER, DROP, CHANGE_A_PART -> new byte[0];
         };
         System.arraycopy(patch, 0, bytes, at, Math.min(patch.length, bytes.length - at));
         return edit.action == Action.DROP
