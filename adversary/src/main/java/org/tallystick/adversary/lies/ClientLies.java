@@ -108,7 +108,7 @@ public final class ClientLies {
             case ToClient.Deliver(var range) -> isRare ? null : new ToClient.Deliver(forger.forge(range));
             case ToClient.Logged(var proof, var hashes) ->
                 isRare ? null : new ToClient.Logged(forger.misplace(proof), hashes);
-            case ToClient.Latest(long id, int partition, var proof, _)
+            case ToClient.Latest(long id, int partition, var proof, var _)
             when proof != null -> new ToClient.Latest(id, partition, isRare ? null : forger.misplace(proof));
             case ToClient.HeadProof(long id, int partition, var proof)
             when proof != null ->
@@ -137,7 +137,7 @@ public final class ClientLies {
                 new ToClient.HeadProof(id, partition, proofsShown.get(partition));
             case ToClient.Located(long id, int partition, long height)
             when height > heightsShown.getOrDefault(partition, 0L) -> new ToClient.Located(id, partition, 0);
-            case ToClient.Latest(long id, int partition, var _, _) -> new ToClient.Latest(id, partition, null);
+            case ToClient.Latest(long id, int partition, var _, var _) -> new ToClient.Latest(id, partition, null);
             default -> truth;
         };
     }
