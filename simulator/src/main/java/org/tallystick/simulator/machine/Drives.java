@@ -110,6 +110,10 @@ public final class Drives {
         return !needsWitness || surveysHeard.contains(peer);
     }
 
+    public long syncs() {
+        return disk.syncs();
+    }
+
     public void setSyncTime(long micros) {
         syncMicros = micros;
     }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -39,6 +40,7 @@ public final class Network {
     private final List<Machine> machines = new ArrayList<>();
     private final List<Blockage> blockages = new ArrayList<>();
     private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
+    private final List<BiConsumer<Machine, PeerMessage>> taps = new ArrayList<>();
     private Weather weather = Weather.FAIR;
     private long latencyMicros = 500;
 
@@ -81,6 +83,11 @@ public final class Network {
         return () -> blockages.remove(blockage);
     }
 
+    /** Shows every message and its sender to the listener, whether or not it arrives. */
+    public void tap(BiConsumer<Machine, PeerMessage> listener) {
+        taps.add(listener);
+    }
+
     /** Cuts these machines off from all others, both ways. */
     public Runnable isolate(Collection<Machine> side) {
         return block((from, to, _) -> side.contains(from) != side.contains(to));
@@ -104,6 +111,7 @@ public final class Network {
         }
         world.trace(from, () -> "-> " + members + " " + Describe.message(message, chronicle));
         auditor.onSent(from.member(), message);
+        taps.forEach(tap -> tap.accept(from, message));
         for (Machine to : machines) {
             if (members.contains(to.member())) {
                 carry(from, to, message);

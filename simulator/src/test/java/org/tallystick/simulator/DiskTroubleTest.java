@@ -1,0 +1,141 @@
+package org.tallystick.simulator;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.machine.Drives;
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Milestone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DiskTroubleTest extends Story {
+    @Test
+    void allSevenRestartUnaidedAfterPowerCutsInMidWrite() {
+        for (int cut = 0; cut < 10; cut++) {
+            exchange.machines().forEach(machine -> machine.drives().failSoon(Fault.POWER_LOSS));
+            publish("release " + cut);
+            exchange.runFor(SECOND);
+            exchange.cutPowerEverywhere();
+            exchange.startAll();
+            exchange.runUntilAppsAreDone();
+        }
+
+        assertHappened(Fault.TORN_WRITE);
+        assertThat(exchange.count(Milestone.AMNESIA_FOUND)).isZero();
+        assertThat(readAt(INSURER)).hasSize(10);
+    }
+
+    @Test
+    void aWipedMemberDoesNotVoteUntilFiveOthersHaveLetItRejoin() {
+        publishAndWait("first");
+        exchange.runFor(SECOND);
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+        assertThat(member(EAST_BANK).drives().wipe()).isTrue();
+        List<Statement.Vote> votes = statementsOf(EAST_BANK, Statement.Vote.class);
+
+        member(EAST_BANK).start();
+        Publication second = publish("second");
+        exchange.runFor(20 * SECOND);
+        assertHappened(Milestone.AMNESIA_FOUND);
+        assertThat(member(EAST_BANK).height(RELEASES)).isEqualTo(1);
+        assertThat(votes).isEmpty();
+        assertThat(second.isAcknowledged()).isFalse();
+
+        member(WEST_BANK).start();
+        exchange.runUntilCaughtUp(members(EAST_BANK));
+        member(SOUTH_PORT).cutPower();
+        assertThat(publishAndWait("third").receipt().signers()).contains(EAST_BANK);
+    }
+
+    @Test
+    void aRollbackThatOnlyOneHonestPeerCanSeeIsFoundThoughLiarsHideIt() {
+        liar(SHIPPING_LINE, Lie.COUNTER_HIDDEN);
+        liar(INSURER, Lie.COUNTER_HIDDEN);
+        publishAndWait("first");
+        exchange.runFor(SECOND);
+        Drives.Backup backup = member(EAST_BANK).drives().backUp();
+        Runnable lift = exchange.network()
+                .block((from, to, _) -> from.member() == EAST_BANK && to.isHonest() && to.member() != SOUTH_PORT);
+        publishAndWait("second");
+        exchange.runFor(SECOND / 2);
+        member(EAST_BANK).cutPower();
+        lift.run();
+
+        assertThat(member(EAST_BANK).drives().rollBackTo(backup)).isTrue();
+        member(EAST_BANK).start();
+        exchange.runUntilCaughtUp(members(EAST_BANK));
+
+        assertHappened(Lie.COUNTER_HIDDEN, Milestone.AMNESIA_FOUND);
+    }
+
+    @Test
+    void aRottenRecordIsNotMistakenForATornTail() {
+        publishAndWait("first");
+        publishAndWait("second");
+        exchange.runUntilCaughtUp(exchange.machines());
+        member(EAST_BANK).rotBatch(RELEASES, 1);
+        member(EAST_BANK).cutPower();
+
+        // Nobody can tell it that it has voted since, so it must see that for itself.
+        Runnable lift = exchange.network().isolate(members(EAST_BANK));
+        member(EAST_BANK).start();
+        assertHappened(Fault.BIT_ROT, Milestone.AMNESIA_FOUND);
+
+        lift.run();
+        exchange.runUntilCaughtUp(members(EAST_BANK));
+        SubscriberApp reader = exchange.readerOfOnly(EAST_BANK, releases);
+        exchange.runUntil(() -> reader.texts().equals(List.of("first", "second")));
+    }
+
+    @Test
+    void aRottenBatchIsReadFromAnotherMember() {
+        publishAndWait("first");
+        exchange.runUntilCaughtUp(exchange.machines());
+        member(EAST_BANK).cutPower();
+        member(EAST_BANK).start();
+        exchange.runUntilCaughtUp(members(EAST_BANK));
+
+        member(EAST_BANK).rotBatch(RELEASES, 1);
+
+        assertThat(readAt(EAST_BANK)).containsExactly("first");
+        assertHappened(Milestone.DAMAGED_HISTORY_FOUND, Milestone.CLIENT_CHANGED_MEMBER);
+    }
+
+    @Test
+    void aFailedSyncStopsTheNodeBeforeItVotes() {
+        exchange.runFor(SECOND);
+        List<Statement.Vote> votes = statementsOf(EAST_BANK, Statement.Vote.class);
+        member(EAST_BANK).drives().failSoon(Fault.FAILED_SYNC);
+
+        publishAndWait("release");
+
+        assertHappened(Fault.FAILED_SYNC);
+        assertThat(member(EAST_BANK).isRunning()).isFalse();
+        assertThat(votes).isEmpty();
+    }
+
+    @Test
+    void aReturningMemberCatchesUpDespiteLiesAboutHistory() {
+        liar(SHIPPING_LINE, Lie.FALSE_HEIGHTS, Lie.HISTORY_ALTERED);
+        liar(INSURER, Lie.HISTORY_ALTERED);
+        Topic wide = topicOf("wide", 7);
+        member(EAST_BANK).cutPower();
+        publishEverywhereAndWait(wide, "missed");
+        Runnable lift = exchange.network().block((from, _, message) -> from.isHonest() && message instanceof HistoryReply);
+
+        member(EAST_BANK).start();
+        exchange.runUntil(() -> exchange.count(Lie.HISTORY_ALTERED) > 0);
+        assertThat(member(EAST_BANK).is(Standing.CATCHING_UP)).isTrue();
+        lift.run();
+
+        exchange.runUntilCaughtUp(members(EAST_BANK));
+        assertHappened(Lie.FALSE_HEIGHTS);
+    }
+}

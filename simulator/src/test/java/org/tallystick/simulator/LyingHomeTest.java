@@ -1,0 +1,84 @@
+package org.tallystick.simulator;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallystick.client.model.Message;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.world.Milestone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LyingHomeTest extends Story {
+    @ParameterizedTest
+    @EnumSource(names = {"DELIVERY_ALTERED", "DELIVERY_CERTIFIED_BY_LIARS", "DELIVERY_SKIPPED", "DELIVERY_REPEATED", "DELIVERY_WITHHELD"})
+    void aSubscriberGetsTheTrueLogWhateverItsHomeServes(Lie lie) {
+        liar(INSURER, lie);
+        liar(SHIPPING_LINE, lie);
+        publishAndWait("first");
+        publishAndWait("second");
+
+        assertThat(readAt(INSURER)).containsExactly("first", "second");
+        assertHappened(lie);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FALSE_ACKNOWLEDGEMENT", "FALSE_REFUSAL", "CENSORSHIP"})
+    void aPublisherBelievesOnlyAProof(Lie lie) {
+        liar(CUSTOMS, lie);
+        victimsAre(CUSTOMS);
+
+        for (int i = 0; i < 5; i++) {
+            assertThat(publishAndWait("release " + i).receipt().offset()).isEqualTo(i);
+        }
+
+        assertHappened(lie);
+    }
+
+    @Test
+    void aRestartedPublisherIsNotMisledAboutItsSequenceNumber() {
+        liar(CUSTOMS, Lie.OLD_SEQUENCE_NUMBER);
+        publishAndWait("first");
+        publishAndWait("second");
+
+        desk.restart();
+
+        assertThat(publishAndWait("third").receipt().sequence()).isEqualTo(2);
+        assertHappened(Lie.OLD_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void aResendGetsItsFirstOffsetAfterRestartsAndALeaderChange() {
+        Publication first = publishAndWait("first");
+        publishAndWait("second");
+        exchange.cutPowerEverywhere();
+        exchange.machines().stream().filter(machine -> machine.member() != NORTH_PORT).forEach(Machine::start);
+        publishAndWait("third");
+
+        desk.restart();
+        desk.resend(first);
+        exchange.runUntilAppsAreDone();
+
+        assertHappened(Milestone.VIEW_CHANGE);
+        assertThat(exchange.count(Milestone.MESSAGE_ACKNOWLEDGED)).isEqualTo(4);
+        assertThat(first.receipt().offset()).isZero();
+        assertThat(readAt(EAST_BANK)).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void withThreeMembersDownPublishesWaitAndReadsAreMarkedStale() {
+        publishAndWait("first");
+        exchange.runUntilCaughtUp(exchange.machines());
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+
+        Publication second = publish("second");
+        exchange.runFor(10 * SECOND);
+        SubscriberApp reader = exchange.readerOfOnly(SOUTH_PORT, releases);
+        exchange.runUntil(() -> !reader.received().isEmpty());
+
+        assertThat(second.isAcknowledged()).isFalse();
+        assertThat(reader.received()).singleElement().matches(Message::possiblyStale);
+    }
+}

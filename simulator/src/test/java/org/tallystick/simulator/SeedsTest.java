@@ -1,0 +1,54 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.world.Coverage;
+import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Milestone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SeedsTest {
+    private static final int SEEDS = 100;
+
+    @Test
+    void aFixedShareOfSeedsKeepsEveryInvariantAndDoesRealWork() {
+        List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(SeedsTest::passing)
+                .toList();
+
+        var coverage = new Coverage();
+        outcomes.forEach(outcome -> coverage.add(outcome.coverage()));
+        assertThat(outcomes).extracting(Simulation.Outcome::members).contains(4, 7, 10);
+        assertThat(coverage.seen(Fault.class)).containsExactly(Fault.values());
+        assertThat(coverage.seen(Lie.class)).hasSizeGreaterThan(Lie.values().length * 2 / 3);
+        assertThat(coverage.seen(Milestone.class))
+                .contains(Milestone.RIVAL_BATCH_PREPARED, Milestone.LONG_CHAIN_INHERITED, Milestone.REJOINED);
+        assertThat(coverage.of(Milestone.PROGRESS_RESUMED)).isGreaterThan(SEEDS * 9 / 10);
+    }
+
+    @Test
+    void aSeedReplaysExactlyWithOrWithoutATrace() {
+        for (long seed = 1; seed <= 6; seed++) {
+            var first = new ArrayList<String>();
+            var second = new ArrayList<String>();
+            long fingerprint = Simulation.run(seed, first::add).fingerprint();
+            Simulation.run(seed, second::add);
+
+            assertThat(Arrays.mismatch(first.toArray(), second.toArray())).as("first line that differs").isEqualTo(-1);
+            assertThat(passing(seed).fingerprint()).isEqualTo(fingerprint);
+        }
+    }
+
+    private static Simulation.Outcome passing(long seed) {
+        Simulation.Outcome outcome = Simulation.run(seed, null);
+        if (outcome.violation() != null) {
+            throw new AssertionError("To see how: ./tally simulate " + seed + " --trace", outcome.violation());
+        }
+        return outcome;
+    }
+}
