@@ -30,6 +30,7 @@ final class ProposalLies implements Tactics {
             Lie.SKIPPED_SLICE,
             Lie.FALSE_DATE,
             Lie.FALSE_GOVERNANCE_HEIGHT,
+            Lie.OLD_GOVERNANCE_HEIGHT,
             Lie.FALSE_OFFSET);
 
     /** What the victims are told, and what the rest are. */
@@ -114,7 +115,9 @@ final class ProposalLies implements Tactics {
             case FALSE_DATE -> Forger.rebuild(real, parent, time + YEAR_MILLIS, real.slices());
             case FALSE_GOVERNANCE_HEIGHT ->
                 Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
-            default -> {
+            case OLD_GOVERNANCE_HEIGHT ->
+                        Batch.after(parent, 0, 0, time, Math.max(0, real.header().governanceHeight() - 1), real.slices());
+                    default -> {
                 long offset = parent.nextOffset() + 1;
                 var gap = new ChainHead(real.partition(), parent.height(), offset, 0, 0, parent.hash());
                 yield Forger.rebuild(real, gap, time, real.slices());
