@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.HistoryReply;
@@ -13,7 +15,6 @@ import org.tallystick.simulator.machine.Drives;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Fault;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DiskTroubleTest extends Story {
     @Test
@@ -128,7 +129,8 @@ class DiskTroubleTest extends Story {
         Topic wide = topicOf("wide", 7);
         member(EAST_BANK).cutPower();
         publishEverywhereAndWait(wide, "missed");
-        Runnable lift = exchange.network().block((from, _, message) -> from.isHonest() && message instanceof HistoryReply);
+        Runnable lift =
+                exchange.network().block((from, _, message) -> from.isHonest() && message instanceof HistoryReply);
 
         member(EAST_BANK).start();
         exchange.runUntil(() -> exchange.count(Lie.HISTORY_ALTERED) > 0);

@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,15 +20,20 @@ import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LeaderChangeTest extends Story {
     private static final int NEXT_LEADER = Succession.leader(RELEASES, 1, 7);
 
     /** The first case is the short new lock: had it been prepared, it would outrank the longer one. */
     @ParameterizedTest
-    @EnumSource(names = {
-        "INHERITED_CHAIN_CUT_SHORT", "INHERITED_CHAIN_REPLACED", "NEW_VIEW_WITHHELD", "LOCK_HIDDEN", "LOCK_INVENTED"})
+    @EnumSource(
+            names = {
+                "INHERITED_CHAIN_CUT_SHORT",
+                "INHERITED_CHAIN_REPLACED",
+                "NEW_VIEW_WITHHELD",
+                "LOCK_HIDDEN",
+                "LOCK_INVENTED"
+            })
     void aLockedChainSurvivesALyingNewLeader(Lie lie) {
         lockButDoNotCertify("one", "two", "three");
         Digest locked = lastProposed();
@@ -102,8 +109,8 @@ class LeaderChangeTest extends Story {
     @Test
     void complainingIsNotLeaving() {
         List<Statement.AskView> complaints = statementsOf(CUSTOMS, Statement.AskView.class);
-        Runnable lift = exchange.network()
-                .block((from, to, _) -> from.member() == NORTH_PORT && to.member() == CUSTOMS);
+        Runnable lift =
+                exchange.network().block((from, to, _) -> from.member() == NORTH_PORT && to.member() == CUSTOMS);
         exchange.runFor(2 * SECOND);
         publishAndWait("first");
         assertThat(complaints).isNotEmpty();
@@ -147,7 +154,9 @@ class LeaderChangeTest extends Story {
         assertThat(its.stream().collect(Collectors.groupingBy(exchange::leaderOf, Collectors.counting())))
                 .hasSize(6)
                 .allSatisfy((_, count) -> assertThat(count).isEqualTo(10));
-        assertThat(signed.stream().filter(envelope -> envelope.statements().stream().anyMatch(Statement.Report.class::isInstance)))
+        assertThat(signed.stream()
+                        .filter(envelope ->
+                                envelope.statements().stream().anyMatch(Statement.Report.class::isInstance)))
                 .hasSizeBetween(1, its.size() / 4);
 
         member(NORTH_PORT).start();
@@ -193,6 +202,7 @@ class LeaderChangeTest extends Story {
         Publication release = publishAndWait("release");
 
         assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
-        assertThat(release.receipt().timeMillis()).isLessThanOrEqualTo(exchange.stage().world().trueDateMillis());
+        assertThat(release.receipt().timeMillis())
+                .isLessThanOrEqualTo(exchange.stage().world().trueDateMillis());
     }
 }

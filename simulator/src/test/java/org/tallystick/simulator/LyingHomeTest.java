@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -9,11 +11,17 @@ import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LyingHomeTest extends Story {
     @ParameterizedTest
-    @EnumSource(names = {"DELIVERY_ALTERED", "DELIVERY_CERTIFIED_BY_LIARS", "DELIVERY_SKIPPED", "DELIVERY_REPEATED", "DELIVERY_WITHHELD"})
+    @EnumSource(
+            names = {
+                "DELIVERY_ALTERED",
+                "DELIVERY_CERTIFIED_BY_LIARS",
+                "DELIVERY_SKIPPED",
+                "DELIVERY_REPEATED",
+                "DELIVERY_WITHHELD"
+            })
     void aSubscriberGetsTheTrueLogWhateverItsHomeServes(Lie lie) {
         liar(INSURER, lie);
         liar(SHIPPING_LINE, lie);
@@ -54,7 +62,9 @@ class LyingHomeTest extends Story {
         Publication first = publishAndWait("first");
         publishAndWait("second");
         exchange.cutPowerEverywhere();
-        exchange.machines().stream().filter(machine -> machine.member() != NORTH_PORT).forEach(Machine::start);
+        exchange.machines().stream()
+                .filter(machine -> machine.member() != NORTH_PORT)
+                .forEach(Machine::start);
         publishAndWait("third");
 
         desk.restart();

@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +15,6 @@ import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LyingLeaderTest extends Story {
     @Test
@@ -37,8 +38,10 @@ class LyingLeaderTest extends Story {
         twin.start();
         exchange.runUntilCaughtUp(List.of(twin));
         publishAndWait("before");
-        exchange.network().block((from, to, message) -> (message instanceof Proposal || message instanceof Relay)
-                && (from.equals(twin) || from.member() >= EAST_BANK) != (to.equals(twin) || to.member() >= EAST_BANK));
+        exchange.network()
+                .block((from, to, message) -> (message instanceof Proposal || message instanceof Relay)
+                        && (from.equals(twin) || from.member() >= EAST_BANK)
+                                != (to.equals(twin) || to.member() >= EAST_BANK));
 
         publish("release");
         exchange.publisherAt(EAST_BANK, true).publish(releases, 0, "hold", 10);
@@ -46,7 +49,9 @@ class LyingLeaderTest extends Story {
         exchange.network().heal();
         exchange.runUntilAppsAreDone();
 
-        assertThat(readAt(SOUTH_PORT)).containsExactlyInAnyOrder("before", "release", "hold").isEqualTo(readAt(INSURER));
+        assertThat(readAt(SOUTH_PORT))
+                .containsExactlyInAnyOrder("before", "release", "hold")
+                .isEqualTo(readAt(INSURER));
     }
 
     @Test
@@ -62,7 +67,14 @@ class LyingLeaderTest extends Story {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FORGED_SLICE", "FORGED_SLICE_CALLED_INHERITED", "FALSE_DATE", "FALSE_OFFSET", "FALSE_GOVERNANCE_HEIGHT"})
+    @EnumSource(
+            names = {
+                "FORGED_SLICE",
+                "FORGED_SLICE_CALLED_INHERITED",
+                "FALSE_DATE",
+                "FALSE_OFFSET",
+                "FALSE_GOVERNANCE_HEIGHT"
+            })
     void aLeaderThatProposesAFalseBatchIsReplaced(Lie lie) {
         liar(NORTH_PORT, lie);
         liar(SHIPPING_LINE, Lie.VOTES_FOR_EVERYTHING);

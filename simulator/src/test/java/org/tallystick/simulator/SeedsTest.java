@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +11,6 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Fault;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SeedsTest {
     private static final int SEEDS = 100;
@@ -39,7 +40,9 @@ class SeedsTest {
             long fingerprint = Simulation.run(seed, first::add).fingerprint();
             Simulation.run(seed, second::add);
 
-            assertThat(Arrays.mismatch(first.toArray(), second.toArray())).as("first line that differs").isEqualTo(-1);
+            assertThat(Arrays.mismatch(first.toArray(), second.toArray()))
+                    .as("first line that differs")
+                    .isEqualTo(-1);
             assertThat(passing(seed).fingerprint()).isEqualTo(fingerprint);
         }
     }

@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -20,7 +22,6 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Seven members that are up and have one topic. Its first partition is led by the north port. */
 abstract class Story {
@@ -90,8 +91,10 @@ abstract class Story {
         return subscriber.texts();
     }
 
-    final Runnable loseVotes(Phase phase, List<Machine> onTheWayTo) {
-        return exchange.network().block((_, to, message) -> onTheWayTo.contains(to) && VoteFilter.carries(message, phase));
+    /** Only the honest members' votes: liars find a way. */
+ final Runnable loseVotes(Phase phase, List<Machine> onTheWayTo) {
+        return exchange.network()
+                .block((from, to, message) -> from.isHonest() && onTheWayTo.contains(to) && VoteFilter.carries(message, phase));
     }
 
     /** Collects the messages of this kind that the member sends from now on. */
@@ -110,7 +113,10 @@ abstract class Story {
         var signed = new ArrayList<S>();
         exchange.network().tap((from, message) -> {
             if (from.member() == member && message instanceof Envelope envelope) {
-                envelope.statements().stream().filter(kind::isInstance).map(kind::cast).forEach(signed::add);
+                envelope.statements().stream()
+                        .filter(kind::isInstance)
+                        .map(kind::cast)
+                        .forEach(signed::add);
             }
         });
         return signed;

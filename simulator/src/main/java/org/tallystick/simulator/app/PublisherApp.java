@@ -1,9 +1,12 @@
 package org.tallystick.simulator.app;
 
+import org.tallystick.client.model.TopicPartition;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import org.tallystick.client.engine.ClientEngine;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -74,15 +77,33 @@ public final class PublisherApp implements App {
     private void send(Publication publication, OutgoingMessage message) {
         waiting.add(publication);
         process.use(client -> {
-            if (engine == null) {
-                engine = client.newPublisher(PublisherOptions.DEFAULT);
-            }
-            audit.onSent(engine.id(), publication.text);
+audit.onSent(engineOf(client).id(), publication.text);
             process.whenDone(
-                    engine.send(message),
+                    engineOf(client).send(message),
                     receipt -> onReceipt(publication, receipt),
                     failure -> onFailure(publication, failure));
         });
+    }
+
+    /** Asks for the next sequence number in a partition. */
+    public void askForSequence(Topic topic, int partitionIndex, LongConsumer answer) {
+        process.use(client -> {
+            PublisherEngine publisher = engineOf(client);
+            process.whenDone(
+                    publisher.nextSequence(new TopicPartition(topic.name(), partitionIndex)),
+                    next -> {
+                        audit.onNextSequence(publisher.id(), topic.partitionId(partitionIndex), next);
+                        answer.accept(next);
+                    },
+                    process::onUnexpected);
+        });
+    }
+
+    private PublisherEngine engineOf(ClientEngine client) {
+        if (engine == null) {
+            engine = client.newPublisher(PublisherOptions.DEFAULT);
+        }
+        return engine;
     }
 
     private void onReceipt(Publication publication, Receipt receipt) {

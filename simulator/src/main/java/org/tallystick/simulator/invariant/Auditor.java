@@ -195,7 +195,8 @@ public final class Auditor {
         apps.onVote(member);
         for (Leaf leaf : chronicle.leavesOf(vote)) {
             requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
-            votesOf(leaf.partition()).onVote(member, vote.phase(), leaf);
+            votesOf(leaf.partition())
+                    .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
             if (vote.phase() == Phase.ATTEST) {
                 attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
             }

@@ -28,7 +28,7 @@ public enum Invariant {
     /** Once faults stop, every message is acknowledged and delivered, whatever the liars go on doing (P6). */
     PROGRESS,
 
-    /** An honest member's votes in a view lie on one chain, and so do all its attestations, across restarts. */
+    /** Across restarts, an honest member's attestations lie on one chain, and so do its votes in each view until a certificate contradicts them. */
     NO_CONFLICTING_VOTES,
     NO_STATEMENT_BEFORE_ITS_SYNC,
     NO_VOTE_BELOW_A_REPORTED_VIEW,

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.invariant;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,10 +8,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.world.Chronicle;
@@ -40,6 +41,7 @@ final class VoteAudit {
     private final List<Voter> voters;
     private final NavigableMap<Long, Leaf> binding = new TreeMap<>();
     private final NavigableMap<Long, Set<Leaf>> everPrepared = new TreeMap<>();
+    private final Map<Leaf, BitSet> preparers = new HashMap<>();
     private final Set<Leaf> decided = new LinkedHashSet<>();
 
     VoteAudit(World world, Cast cast, Chronicle chronicle) {
@@ -49,13 +51,13 @@ final class VoteAudit {
         voters = IntStream.range(0, cast.size()).mapToObj(_ -> new Voter()).toList();
     }
 
-    void onVote(int member, Phase phase, Leaf leaf) {
+    void onVote(int member, Phase phase, Leaf leaf, long certifiedHeight) {
         Voter voter = voters.get(member);
         Invariant.NO_VOTE_BELOW_A_REPORTED_VIEW.require(
                 phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
                 () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
         switch (phase) {
-            case PREPARE -> onPrepare(member, voter, leaf);
+            case PREPARE -> onPrepare(member, voter, leaf, certifiedHeight);
             case COMMIT -> onCommit(member, voter, leaf);
             case ATTEST -> {
                 voter.attested = higher(member, phase, voter.attested, leaf);
@@ -65,8 +67,11 @@ final class VoteAudit {
         }
     }
 
-    private void onPrepare(int member, Voter voter, Leaf leaf) {
-        voter.prepared.put(leaf.view(), higher(member, Phase.PREPARE, voter.prepared.get(leaf.view()), leaf));
+    private void onPrepare(int member, Voter voter, Leaf leaf, long certifiedHeight) {
+        Leaf earlier = voter.prepared.get(leaf.view());
+        boolean mayTurn = earlier != null && turnsToTheCertifiedChain(earlier, leaf, certifiedHeight);
+        voter.prepared.put(leaf.view(), higher(member, Phase.PREPARE, mayTurn ? null : earlier, leaf));
+        preparers.computeIfAbsent(leaf, _ -> new BitSet()).set(member);
         Set<Leaf> inView = everPrepared.computeIfAbsent(leaf.view(), _ -> new LinkedHashSet<>());
         if (inView.add(leaf)) {
             binding.headMap(leaf.view()).values().forEach(lock -> requireSurvival(lock, leaf));
@@ -76,15 +81,31 @@ final class VoteAudit {
         }
     }
 
+    /**
+     * The one case in which a member changes chain within a view (protocol.md, Lemma 1): a certificate on its own disk
+     * contradicts what it backed, and it goes on above both.
+     */
+    private boolean turnsToTheCertifiedChain(Leaf earlier, Leaf leaf, long certifiedHeight) {
+        List<Batch> log = chronicle.log(leaf.partition());
+        // By the time of the sync, the leaf itself may be certified too.
+        long height = Math.min(certifiedHeight, leaf.height() - 1);
+        if (height == 0 || leaf.height() <= earlier.height()) {
+            return false;
+        }
+        Leaf certified = Leaf.of(leaf.view(), log.get((int) height - 1));
+        return chronicle.covers(leaf, certified) && !chronicle.areOnOneChain(earlier, certified);
+    }
+
     private void onCommit(int member, Voter voter, Leaf leaf) {
         voter.committed.put(leaf.view(), higher(member, Phase.COMMIT, voter.committed.get(leaf.view()), leaf));
         if (!SyncedState.reaches(voter.lockOwed, leaf)) {
             voter.lockOwed = leaf;
         }
         Invariant.COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES.require(
-                cast.isQuorumWithLiars(count(leaf, other -> other.prepared)),
+                cast.isQuorumWithLiars(
+                        preparers.getOrDefault(leaf, new BitSet()).cardinality()),
                 () -> describe(member, Phase.COMMIT, leaf));
-        int commits = count(leaf, other -> other.committed);
+        int commits = countCommits(leaf);
         if (cast.isQuorumWithLiars(commits)) {
             decided.add(leaf);
         }
@@ -104,10 +125,10 @@ final class VoteAudit {
                         + Describe.leaf(later));
     }
 
-    private int count(Leaf leaf, Function<Voter, Map<Long, Leaf>> votes) {
+    private int countCommits(Leaf leaf) {
         int count = 0;
         for (int member : cast.honest()) {
-            Leaf highest = votes.apply(voters.get(member)).get(leaf.view());
+            Leaf highest = voters.get(member).committed.get(leaf.view());
             count += highest != null && chronicle.covers(highest, leaf) ? 1 : 0;
         }
         return count;

@@ -116,8 +116,8 @@ final class ProposalLies implements Tactics {
             case FALSE_GOVERNANCE_HEIGHT ->
                 Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
             case OLD_GOVERNANCE_HEIGHT ->
-                        Batch.after(parent, 0, 0, time, Math.max(0, real.header().governanceHeight() - 1), real.slices());
-                    default -> {
+                Batch.after(parent, 0, 0, time, Math.max(0, real.header().governanceHeight() - 1), real.slices());
+            default -> {
                 long offset = parent.nextOffset() + 1;
                 var gap = new ChainHead(real.partition(), parent.height(), offset, 0, 0, parent.hash());
                 yield Forger.rebuild(real, gap, time, real.slices());
@@ -162,7 +162,9 @@ final class ProposalLies implements Tactics {
 
     @Override
     public List<PeerMessage> hear(int peer, PeerMessage message) {
-        if (message instanceof Proposal proposal && liar.tells(Lie.PROPOSAL_OUT_OF_TURN)) {
+        if (message instanceof Proposal proposal
+                && !gang.members().contains(peer)
+                && liar.tells(Lie.PROPOSAL_OUT_OF_TURN)) {
             // Either in the present view, which is not its own, or in its own next view, which has not begun.
             Proposal.Entry entry = proposal.entries().getFirst();
             long view = entry.view();

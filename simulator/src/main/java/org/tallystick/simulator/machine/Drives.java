@@ -147,13 +147,13 @@ public final class Drives {
     }
 
     boolean hasSyncFailed() {
-        return comingFault == Fault.FAILED_SYNC;
+        return disk.hasSyncFailed();
     }
 
     void crash(boolean losesPower) {
         cancelFailure();
         index.crash(stage.dice());
-        if (losesPower && disk.losePower(stage.dice())) {
+        if ((losesPower || disk.hasSyncFailed()) && disk.losePower(stage.dice())) {
             world.record(Fault.TORN_WRITE, name);
         }
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
 
@@ -21,6 +22,7 @@ final class SimulatedDisk implements Disk {
     private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
     private long syncs;
     private boolean failsNextSync;
+    private boolean hasSyncFailed;
 
     SimulatedDisk(PowerSupply power) {
         this.power = power;
@@ -66,8 +68,10 @@ final class SimulatedDisk implements Disk {
     @Override
     public void sync(String name) throws IOException {
         power.draw();
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(!hasSyncFailed, () -> "a failed sync was tried again");
         if (failsNextSync) {
             failsNextSync = false;
+            hasSyncFailed = true;
             throw new IOException("simulated failure of a sync");
         }
         file(name).sync();
@@ -117,12 +121,17 @@ final class SimulatedDisk implements Disk {
         return syncs;
     }
 
+    boolean hasSyncFailed() {
+        return hasSyncFailed;
+    }
+
     void failNextSync(boolean fails) {
         failsNextSync = fails;
     }
 
     /** Returns true if a write was torn. */
     boolean losePower(Dice dice) {
+        hasSyncFailed = false;
         dice.someOf(unsyncedNameChanges, 0.5).forEach(Runnable::run);
         unsyncedNameChanges.clear();
         boolean isTorn = false;

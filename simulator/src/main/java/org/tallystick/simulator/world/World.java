@@ -16,6 +16,9 @@ public final class World {
     /** The true date at time zero: the start of 2027. */
     private static final long EPOCH_MILLIS = 1_798_761_600_000L;
 
+    /** Many times what any healthy run needs. */
+    private static final long MAX_EVENTS = 5_000_000;
+
     private record Event(long atMicros, long number, Runnable action) implements Comparable<Event> {
         @Override
         public int compareTo(Event other) {
@@ -56,6 +59,9 @@ public final class World {
     }
 
     public void after(long delayMicros, Runnable action) {
+        if (scheduled == MAX_EVENTS) {
+            throw new IllegalStateException("The run has got out of hand at " + nowMicros / SECOND + " s");
+        }
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduled++, action));
     }
 
