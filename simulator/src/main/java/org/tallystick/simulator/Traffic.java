@@ -62,6 +62,14 @@ final class Traffic {
         if (dice.chance(0.3)) {
             world.repeat(World.SECOND, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
         }
+        if (dice.chance(0.3)) {
+            world.repeat(
+                    World.SECOND,
+                    goesOn,
+                    () -> anyPartition()
+                            .ifPresent(partition -> dice.oneOf(publishers)
+                                    .askForSequence(topicOf(partition), partition.partition(), _ -> {})));
+        }
         if (dice.chance(0.2)) {
             world.repeat(World.SECOND / 2, goesOn, this::cheat);
         }

@@ -2,6 +2,7 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,7 +53,11 @@ class LyingHomeTest extends Story {
         publishAndWait("second");
 
         desk.restart();
+        var answers = new ArrayList<Long>();
+        desk.askForSequence(releases, 0, answers::add);
+        exchange.runUntil(() -> !answers.isEmpty());
 
+        assertThat(answers).containsExactly(2L);
         assertThat(publishAndWait("third").receipt().sequence()).isEqualTo(2);
         assertHappened(Lie.OLD_SEQUENCE_NUMBER);
     }

@@ -92,9 +92,10 @@ abstract class Story {
     }
 
     /** Only the honest members' votes: liars find a way. */
- final Runnable loseVotes(Phase phase, List<Machine> onTheWayTo) {
+    final Runnable loseVotes(Phase phase, List<Machine> onTheWayTo) {
         return exchange.network()
-                .block((from, to, message) -> from.isHonest() && onTheWayTo.contains(to) && VoteFilter.carries(message, phase));
+                .block((from, to, message) ->
+                        from.isHonest() && onTheWayTo.contains(to) && VoteFilter.carries(message, phase));
     }
 
     /** Collects the messages of this kind that the member sends from now on. */

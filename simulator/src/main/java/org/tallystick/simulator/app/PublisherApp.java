@@ -1,16 +1,15 @@
 package org.tallystick.simulator.app;
 
-import org.tallystick.client.model.TopicPartition;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
-import org.tallystick.client.engine.ClientEngine;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -18,6 +17,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.invariant.AppAudit;
 import org.tallystick.simulator.machine.Stage;
@@ -77,7 +77,7 @@ public final class PublisherApp implements App {
     private void send(Publication publication, OutgoingMessage message) {
         waiting.add(publication);
         process.use(client -> {
-audit.onSent(engineOf(client).id(), publication.text);
+            audit.onSent(engineOf(client).id(), publication.text);
             process.whenDone(
                     engineOf(client).send(message),
                     receipt -> onReceipt(publication, receipt),

@@ -108,8 +108,11 @@ public final class AppAudit {
     }
 
     public void onNextSequence(PublisherId publisher, int partition, long next) {
-        long logged = logs.getOrDefault(partition, List.of()).stream().filter(entry -> entry.publisher.equals(publisher)).count();
-        Invariant.P6_NO_FORGERY.require(next <= logged, () -> "number " + next + " is said to follow " + logged + " messages");
+        long logged = logs.getOrDefault(partition, List.of()).stream()
+                .filter(entry -> entry.publisher.equals(publisher))
+                .count();
+        Invariant.P6_NO_FORGERY.require(
+                next <= logged, () -> "number " + next + " is said to follow " + logged + " messages");
     }
 
     public void onDelivered(int partition, long expectedOffset, Message message) {
