@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,26 @@ final class CatchUp {
             }
         }
         return ahead > context.seat.maxFaulty();
+    }
+
+    /** Counts only heights that more than f peers claim, so that a liar cannot inflate it. */
+    long batchesBehind() {
+        var claimsByPartition = new HashMap<Integer, List<Long>>();
+        for (Peer peer : peers.others()) {
+            peer.claims.forEach((partition, claim) -> claimsByPartition
+                    .computeIfAbsent(partition, _ -> new ArrayList<>())
+                    .add(claim.latest));
+        }
+        int maxFaulty = context.seat.maxFaulty();
+        long behind = 0;
+        for (Map.Entry<Integer, List<Long>> entry : claimsByPartition.entrySet()) {
+            List<Long> heights = entry.getValue();
+            if (heights.size() > maxFaulty) {
+                heights.sort(Comparator.reverseOrder());
+                behind += Math.max(0, heights.get(maxFaulty) - certifiedHeight(entry.getKey()));
+            }
+        }
+        return behind;
     }
 
     void step() {

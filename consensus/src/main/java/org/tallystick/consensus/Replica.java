@@ -257,6 +257,11 @@ public final class Replica {
                 Arrays.stream(led).boxed().toList());
     }
 
+    /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
+    public long batchesBehind() {
+        return catchUp.batchesBehind();
+    }
+
     /** The view of each partition, by partition ID. {@link Succession} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();

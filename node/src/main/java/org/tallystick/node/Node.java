@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.HistoryServer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.Notary;
@@ -21,7 +22,10 @@ import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.upkeep.RebuildProgress;
+import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
+import org.tallystick.node.work.PeerReads;
 import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
@@ -100,13 +104,17 @@ public final class Node implements AutoCloseable {
         var notary = new Notary(seat, config.keys().signing(), store);
         DiskThread disk =
                 own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
-        Readers readers = own(new Readers(seat.size(), threads.readers(), store, peers, statistics), Readers::close);
+        Readers readers = own(new Readers(threads.readers(), statistics), Readers::close);
+        PeerReads peerReads =
+                own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
         var inbound =
                 new InboundPeers(seat, inspector, peerLoops, outbound, replicaThread, wiring::fromPeers, statistics);
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
+        Chores watch = own(new Chores("watch", onFailure), Chores::close);
+        new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         var clients = new ClientPort(clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(peers, disk, readers, serving);
+        var effects = new NodeEffects(peers, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());

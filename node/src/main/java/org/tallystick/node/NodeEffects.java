@@ -15,11 +15,11 @@ import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
-import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.PeerReads;
 import org.tallystick.serving.Serving;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, DiskThread disk, Readers readers, Serving serving) implements Effects {
+record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Serving serving) implements Effects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
     @Override
@@ -39,7 +39,7 @@ record NodeEffects(PeerSender peers, DiskThread disk, Readers readers, Serving s
 
     @Override
     public void serveHistory(int member, HistoryQuery query) {
-        readers.answer(member, query);
+        peerReads.answer(member, query);
     }
 
     @Override

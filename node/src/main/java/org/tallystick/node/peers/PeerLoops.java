@@ -13,7 +13,8 @@ public final class PeerLoops implements AutoCloseable {
     private final Transport votesOut = start("votes-out", 1);
     private final Transport dataOut = start("data-out", 1);
     private final Transport views = start("views", 1);
-    private final Transport history = start("history", 1);
+    private final Transport historyOut = start("history-out", 1);
+    private final Transport historyIn;
     private final Transport proposalsIn;
     private final Transport requestsIn;
     private final int self;
@@ -21,12 +22,14 @@ public final class PeerLoops implements AutoCloseable {
     public PeerLoops(int self, int proposalThreads, int requestThreads) {
         this.self = self;
         proposalsIn = start("proposals-in", proposalThreads);
+        // A node that is catching up gets as history all that it would otherwise get as proposals.
+        historyIn = start("history-in", proposalThreads);
         requestsIn = start("requests-in", requestThreads);
     }
 
     /** Anyone can make a node shake hands, so that happens where a delay does least harm. */
     Transport forHandshakes() {
-        return history;
+        return historyOut;
     }
 
     Transport forSending(Lane lane) {
@@ -34,7 +37,7 @@ public final class PeerLoops implements AutoCloseable {
             case VOTES -> votesOut;
             case PROPOSALS, REQUESTS -> dataOut;
             case VIEWS -> views;
-            case HISTORY -> history;
+            case HISTORY -> historyOut;
         };
     }
 
@@ -44,7 +47,7 @@ public final class PeerLoops implements AutoCloseable {
             case PROPOSALS -> proposalsIn.loops();
             case REQUESTS -> requestsIn.loops();
             case VIEWS -> views.loops();
-            case HISTORY -> history.loops();
+            case HISTORY -> historyIn.loops();
         };
         return loops.get((sender < self ? sender : sender - 1) % loops.size());
     }

@@ -2,6 +2,8 @@ package org.tallystick.node.work;
 
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -23,6 +25,16 @@ final class Threads {
                         .uncaughtExceptionHandler(onFailure)
                         .factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** For tasks that come later or repeat. Closing it drops those that have not begun. */
+    static ScheduledExecutorService timer(String name, int size) {
+        var timer = new ScheduledThreadPoolExecutor(
+                size,
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return timer;
     }
 
     static void join(Thread thread) {

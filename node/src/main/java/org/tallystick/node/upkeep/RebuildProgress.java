@@ -1,0 +1,66 @@
+package org.tallystick.node.upkeep;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.Chores;
+import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.Statistics;
+
+/** Tells the operator how far a node has come in catching up, and in regaining its votes. */
+public final class RebuildProgress {
+    private static final Logger LOG = LoggerFactory.getLogger(RebuildProgress.class);
+    private static final int LOOKS_PER_LINE = 5;
+
+    private final Inbox inbox;
+    private final AtomicBoolean isAsking = new AtomicBoolean();
+    private volatile long batchesBehind;
+    private int looksWhileBehind;
+    private long certifiedAtLastLine;
+    private long nanosAtLastLine;
+
+    public RebuildProgress(Inbox inbox, Statistics statistics) {
+        this.inbox = inbox;
+        statistics.gauge("rebuild.batches-behind", () -> batchesBehind);
+    }
+
+    public void start(Chores chores) {
+        chores.every(Duration.ofSeconds(1), this::ask);
+    }
+
+    private void ask() {
+        if (isAsking.compareAndSet(false, true)) {
+            inbox.add(replica -> {
+                isAsking.set(false);
+                batchesBehind = replica.batchesBehind();
+                look(replica.status());
+            });
+        }
+    }
+
+    private void look(ReplicaStatus status) {
+        boolean isRebuilding = status.standing() == Standing.CATCHING_UP
+                || (status.standing() == Standing.CURRENT && status.abstaining() > 0);
+        if (!isRebuilding) {
+            if (looksWhileBehind > LOOKS_PER_LINE && status.standing() == Standing.CURRENT) {
+                LOG.info("Rebuilding is over: this node votes in all its {} partitions.", status.partitions());
+            }
+            looksWhileBehind = 0;
+        } else if (looksWhileBehind++ % LOOKS_PER_LINE == 0) {
+            long now = System.nanoTime();
+            if (looksWhileBehind > 1) {
+                LOG.info(
+                        "Rebuilding: {} batches behind, taking {} a second. It does not yet vote in {} of {} partitions.",
+                        batchesBehind,
+                        Math.round((status.certifiedBatches() - certifiedAtLastLine) * 1e9 / (now - nanosAtLastLine)),
+                        status.abstaining(),
+                        status.partitions());
+            }
+            certifiedAtLastLine = status.certifiedBatches();
+            nanosAtLastLine = now;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package org.tallystick.node.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.Effects;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.local.Founding;
+
+class ReplicaThreadTest {
+    @Test
+    void aBacklogOfCostlyInputsInOneInboxDoesNotHoldUpAnother(@TempDir Path folder) throws Exception {
+        var failure = new AtomicReference<Throwable>();
+        var costlyDone = new AtomicInteger();
+        var costlyDoneMeanwhile = new CompletableFuture<Integer>();
+        try (var thread = new ReplicaThread(new Statistics(), (_, e) -> failure.set(e))) {
+            Inbox flooded = thread.newInbox();
+            Inbox honest = thread.newInbox();
+            for (int i = 0; i < 1000; i++) {
+                flooded.add(_ -> {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+                    costlyDone.incrementAndGet();
+                });
+                honest.add(_ -> {});
+            }
+            honest.add(_ -> costlyDoneMeanwhile.complete(costlyDone.get()));
+
+            thread.start(idleReplica(Founding.onLoopback(folder, 4).roster()), () -> {});
+
+            // Taking one of each in turn would make it 1,000.
+            assertThat(costlyDoneMeanwhile.get(1, TimeUnit.MINUTES)).isLessThan(100);
+        }
+        assertThat(failure.get()).isNull();
+    }
+
+    private static Replica idleReplica(Roster roster) {
+        var ignored = (Effects) java.lang.reflect.Proxy.newProxyInstance(
+                Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, _, _) -> null);
+        return new Replica(new Seat(roster, 0, 0), Tuning.DEFAULT, 1, RecoveredState.EMPTY, ignored);
+    }
+}
