@@ -25,11 +25,11 @@ import org.tallystick.ledger.wire.Standing;
 
 /**
  * Asks one member alone how far the log has come for a publisher who wrote all of it. An answer that falls short of what
- * was acknowledged is stale, and must come with the warning that it may be. Several clients ask without a pause, so
- * that questions are on their way whenever the member's standing changes.
+ * was acknowledged is stale, and must come with the warning that it may be. It asks without a pause, both through
+ * the library and with a {@link WireExaminer}.
  */
 final class Examiner implements AutoCloseable {
-    private static final int THREADS = 4;
+    private static final int THREADS = 2;
 
     private final Trial trial;
     private final int member;
@@ -39,12 +39,14 @@ final class Examiner implements AutoCloseable {
     private final List<String> unmarkedStaleAnswers = new CopyOnWriteArrayList<>();
     private final AtomicInteger staleAnswers = new AtomicInteger();
     private final List<Thread> threads;
+    private final WireExaminer onTheWire;
 
     Examiner(Trial trial, int member, Identity app, Map<TopicPartition, Long> acknowledged) {
         this.trial = trial;
         this.member = member;
         this.app = app;
         this.acknowledged = acknowledged;
+        this.onTheWire = new WireExaminer(trial, member, app, acknowledged);
         this.threads = IntStream.range(0, THREADS)
                 .mapToObj(_ -> Thread.ofVirtual().unstarted(this::keepAsking))
                 .toList();
@@ -59,6 +61,7 @@ final class Examiner implements AutoCloseable {
     }
 
     void awaitCompleteAnswers() {
+        onTheWire.awaitCompleteAnswers();
         Wait.until(
                 () -> "member " + member + " had answered in full, which it did only for " + answeredInFull,
                 () -> answeredInFull.size() == acknowledged.size());
@@ -68,6 +71,7 @@ final class Examiner implements AutoCloseable {
     public void close() {
         threads.forEach(Thread::interrupt);
         Wait.until("the questions had stopped", () -> threads.stream().noneMatch(Thread::isAlive));
+        onTheWire.close();
         assertThat(unmarkedStaleAnswers).isEmpty();
     }
 
