@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Problem;
 
 /**
@@ -15,9 +14,6 @@ final class DiskReads {
     static final int MAX_RUNNING_PER_CONNECTION = 4;
     static final int MAX_WAITING_PER_CONNECTION = 16_384;
     static final int MAX_WAITING = 262_144;
-
-    /** While the shard's clients leave this much unread, none of them gets a second read before it takes the first. */
-    private static final int CROWDED_BYTES = 4 * Limits.MIB;
 
     private static final long FIRST_RETRY_MICROS = 1_000;
     private static final long MAX_RETRY_MICROS = 64_000;
@@ -111,7 +107,7 @@ final class DiskReads {
 
         /** What is read stays in memory until the client takes it, so nothing is read for one that has stopped. */
         private boolean mayStart() {
-            int allowed = shard.unreadBytes > CROWDED_BYTES ? 1 : MAX_RUNNING_PER_CONNECTION;
+            int allowed = shard.unread.isCrowded() ? 1 : MAX_RUNNING_PER_CONNECTION;
             return !waiting.isEmpty() && ownRunning < allowed && session.isWritable();
         }
 

@@ -28,7 +28,6 @@ public final class Serving {
     /** A shard whose thread is this far behind is skipped until it has drained, and then drops its connections. */
     static final long MAX_BACKLOG_BYTES = 256L * Limits.MIB;
 
-    private static final int RECENT_BYTES = 64 * Limits.MIB;
     private static final int EVENT_BYTES = 256;
 
     private static final class Mailbox {
@@ -72,8 +71,8 @@ public final class Serving {
         }
         var counters = new Counters();
         for (ShardThread thread : threads) {
-            mailboxes.add(new Mailbox(new Shard(
-                    inspector, history, host, thread, counters, heights.copy(), RECENT_BYTES / threads.size())));
+            mailboxes.add(
+                    new Mailbox(new Shard(inspector, history, host, thread, counters, heights.copy(), threads.size())));
         }
     }
 

@@ -1,7 +1,6 @@
 package org.tallystick.serving;
 
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Problem;
 import org.tallystick.ledger.wire.ToClient;
@@ -9,8 +8,7 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** The conversation with one client. Use it only on its shard's thread. */
 public final class Session {
-    /** What a client may leave unread beyond its link's own queue. Deliveries wait instead, so these are answers. */
-    static final int MAX_UNREAD_BYTES = 16 * Limits.MIB;
+    private static final int FRAME_OVERHEAD_BYTES = 128;
 
     final Shard shard;
     final SessionReads reads;
@@ -18,7 +16,6 @@ public final class Session {
     final Subscriptions subscriptions;
     private final Queries queries;
     private final ClientLink link;
-    private long unreadBytes;
     private boolean isOverrun;
     private boolean isUnsettled;
     private boolean isClosed;
@@ -57,7 +54,7 @@ public final class Session {
     /** The link's queue has drained. */
     public void onWritable() {
         if (!isClosed && link.isWritable()) {
-            clearUnread();
+            shard.unread.clear(this);
             reads.resume();
             subscriptions.catchUp();
             shard.settle();
@@ -68,7 +65,7 @@ public final class Session {
     public void onClosed() {
         if (!isClosed) {
             isClosed = true;
-            clearUnread();
+            shard.unread.clear(this);
             reads.close();
             publishing.close();
             subscriptions.close();
@@ -85,19 +82,17 @@ public final class Session {
             return;
         }
         settleLater();
-        if (!link.isWritable()) {
-            // The shard's bound spares a client that has only just fallen behind: others have filled it.
-            isOverrun = unreadBytes > MAX_UNREAD_BYTES
-                    || (shard.unreadBytes > Shard.MAX_UNREAD_BYTES && unreadBytes > 64 * Limits.KIB);
-            if (isOverrun) {
-                return;
-            }
-            // A queued frame costs memory beyond its bytes, which matters for tiny ones.
-            int cost = reply.bytes().length + 128;
-            unreadBytes += cost;
-            shard.unreadBytes += cost;
-        }
         link.send(reply);
+        if (!link.isWritable()) {
+            // A queued frame costs memory beyond its bytes, which matters for tiny ones.
+            shard.unread.add(this, reply.bytes().length + FRAME_OVERHEAD_BYTES);
+        }
+    }
+
+    /** The client holds up too much memory. It is sent no more, and dropped when the shard settles. */
+    void overrun() {
+        isOverrun = true;
+        settleLater();
     }
 
     boolean isWritable() {
@@ -124,7 +119,7 @@ public final class Session {
         subscriptions.catchUp();
         isUnsettled = false;
         if (isOverrun) {
-            drop("the client has stopped reading its answers");
+            drop("the client has stopped reading, and the node needs the memory");
         } else if (!isClosed) {
             link.flush();
         }
@@ -136,10 +131,5 @@ public final class Session {
             onClosed();
             link.close(reason);
         }
-    }
-
-    private void clearUnread() {
-        shard.unreadBytes -= unreadBytes;
-        unreadBytes = 0;
     }
 }

@@ -17,11 +17,10 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** Some of a node's connections, and all the state that serves them. Use it only on its {@link ShardThread}. */
 public final class Shard {
-    /** What all its clients that have stopped reading may hold up together. */
-    static final long MAX_UNREAD_BYTES = 128L * Limits.MIB;
 
     static final int MAX_PROMPT_READS = 16;
     static final int MAX_BACKLOG_READS = 4;
+    private static final int RECENT_BYTES_PER_NODE = 64 * Limits.MIB;
 
     final Inspector inspector;
     final ServingHost host;
@@ -31,14 +30,13 @@ public final class Shard {
     final DiskReads promptReads;
     final DiskReads backlogReads;
     final Feeds feeds;
+    final Unread unread;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
     Heights heights;
     Standing standing = Standing.CATCHING_UP;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
-
-    long unreadBytes;
 
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final ArrayDeque<Session> unsettled = new ArrayDeque<>();
@@ -51,13 +49,14 @@ public final class Shard {
             ShardThread thread,
             Counters counters,
             Heights heights,
-            int recentBytes) {
+            int shardCount) {
         this.inspector = inspector;
         this.host = host;
         this.thread = thread;
         this.counters = counters;
         this.heights = heights;
-        this.feeds = new Feeds(recentBytes);
+        this.feeds = new Feeds(RECENT_BYTES_PER_NODE / shardCount);
+        this.unread = new Unread(shardCount);
         this.acknowledgements = new Acknowledgements(counters);
         this.history = history;
         this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS);

@@ -2,6 +2,7 @@ package org.tallystick.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,9 +63,9 @@ class BoundsTest {
 
         assertThat(greedy.closedBecause).contains("stopped reading");
         assertThat(greedy.replies.stream()
-                        .mapToInt(reply -> reply.bytes().length)
+                        .mapToLong(reply -> reply.bytes().length)
                         .sum())
-                .isLessThan(Session.MAX_UNREAD_BYTES + Limits.MIB);
+                .isLessThan(Unread.MAX_BYTES_PER_CONNECTION + Limits.MIB);
         assertThat(modest.closedBecause).isNull();
     }
 
@@ -105,5 +106,69 @@ class BoundsTest {
         FakeClient again = node.connect(node.customs);
         again.ask(new ToNode.HeadQuery(1, List.of(1)));
         assertThat(again.received()).contains(new ToClient.Heads(1, List.of(new PartitionHeight(1, 400))));
+    }
+
+    @Test
+    void manyClientsThatEachLeaveOneLargeRangeUnreadShareOneBound() {
+        modest.withCredit().subscribe(1, 0);
+        var hoarders = new ArrayList<FakeClient>();
+        for (int i = 0; i < 40; i++) {
+            hoarders.add(node.connect(node.bank).withCredit().stalling());
+            hoarders.getLast().subscribe(1, 0);
+        }
+        node.certifyRange(1, 8, Limits.MIB);
+        node.run();
+
+        long kept =
+                hoarders.stream().filter(client -> client.closedBecause == null).count();
+        assertThat(kept * 8 * Limits.MIB).isPositive().isLessThan(Unread.MAX_BYTES_PER_NODE);
+        assertThat(hoarders.getFirst().closedBecause)
+                .as("the one that stalled first goes first")
+                .isNotNull();
+        assertThat(modest.closedBecause).isNull();
+    }
+
+    @Test
+    void fetchesWaitWhileTheirClientIsNotReading() {
+        node.certifyRange(1, 40, 4000);
+        node.syncAndRun();
+        greedy.stalling();
+        for (int i = 0; i < 100; i++) {
+            greedy.ask(new ToNode.Fetch(i, 1, 0, 40, Limits.MIB));
+        }
+        node.run();
+        assertThat(node.history.reads).isEqualTo(DiskReads.MAX_RUNNING_PER_CONNECTION);
+
+        greedy.setReading(true);
+        node.run();
+
+        assertThat(greedy.received(ToClient.Fetched.class)).hasSize(100);
+    }
+
+    @Test
+    void returningSubscribersTakeTurnsAndLiveOnesNeverWaitForThem() {
+        for (int i = 0; i < 12; i++) {
+            node.certifyRange(1, 200, 10);
+        }
+        node.certifyEach(2, 2);
+        node.syncAndRun();
+        List<FakeClient> returning = IntStream.range(0, 20)
+                .mapToObj(_ -> node.connect(node.bank).withCredit())
+                .toList();
+        returning.forEach(client -> client.subscribe(1, 0));
+        assertThat(node.backlogReads).hasSize(Shard.MAX_BACKLOG_READS);
+
+        modest.withCredit().subscribe(2, 0);
+        node.reads.remove().run();
+        node.certifyEach(2, 1);
+        node.runShard();
+        assertThat(modest.heightsDelivered(2)).containsExactly(1L, 2L, 3L);
+
+        for (int i = 0; i < 3 * returning.size(); i++) {
+            node.backlogReads.remove().run();
+            node.runShard();
+        }
+        assertThat(returning)
+                .allMatch(client -> client.received(ToClient.Deliver.class).size() == 3);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Refusal;
@@ -19,6 +20,7 @@ final class FakeClient implements ClientLink {
     private final List<Reply> unflushed = new ArrayList<>();
     private @Nullable Session session;
     private boolean isReading = true;
+    private boolean isAboutToStall;
 
     @Nullable
     String closedBecause;
@@ -46,7 +48,14 @@ final class FakeClient implements ClientLink {
 
     void setReading(boolean reading) {
         isReading = reading;
+        isAboutToStall = false;
         Objects.requireNonNull(session).onWritable();
+    }
+
+    /** Its link looks well until the first large frame, which it never reads. */
+    FakeClient stalling() {
+        isAboutToStall = true;
+        return this;
     }
 
     void hangUp() {
@@ -84,6 +93,9 @@ final class FakeClient implements ClientLink {
     @Override
     public void send(Reply reply) {
         unflushed.add(reply);
+        if (isAboutToStall && reply.bytes().length > 64 * Limits.KIB) {
+            isReading = false;
+        }
     }
 
     @Override

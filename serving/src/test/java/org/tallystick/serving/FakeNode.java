@@ -18,7 +18,9 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.crypto.AgreementSecret;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -28,10 +30,13 @@ import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
@@ -60,6 +65,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final FakeHistory history = new FakeHistory();
     final ArrayDeque<Runnable> shardTasks = new ArrayDeque<>();
     final ArrayDeque<Runnable> reads = new ArrayDeque<>();
+    final ArrayDeque<Runnable> backlogReads = new ArrayDeque<>();
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     final List<Authentic> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
@@ -67,11 +73,16 @@ final class FakeNode implements ServingHost, ShardThread {
     final App bank;
     Serving serving;
     boolean isReplicaFull;
+    /** Batches are certified elsewhere, and this replica will jump over them. */
+    boolean isSkipping;
+
+    long timeMillis;
 
     private final Random random = new Random(1);
     private final Seat seat;
     private final Inspector inspector;
     private final Map<Integer, ChainHead> heads = new TreeMap<>();
+    private final List<Batch> everything = new ArrayList<>();
     private final List<Batch> governance = new ArrayList<>();
     private final List<CertifiedRange> unsynced = new ArrayList<>();
 
@@ -164,7 +175,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     private Batch nextBatch(Submission... submissions) {
         List<Slice> slices = Arrays.stream(submissions).map(Submission::slice).toList();
-        Batch batch = Batch.after(head(slices.getFirst().header().partition()), 0, 0, 0, 0, slices);
+        Batch batch = Batch.after(head(slices.getFirst().header().partition()), 0, 0, timeMillis, 0, slices);
         heads.put(batch.partition(), batch.head());
         if (batch.partition() == Catalog.GOVERNANCE_PARTITION) {
             governance.add(batch);
@@ -172,12 +183,36 @@ final class FakeNode implements ServingHost, ShardThread {
         return batch;
     }
 
+    /** Announces a checkpoint that trims the partition up to this height. */
+    void checkpoint(int partition, long trimHeight) {
+        ChainHead head = head(partition);
+        var checkpoint = new Checkpoint(snapshot(partition, head.height()), snapshot(partition, trimHeight));
+        Batch batch = Batch.checkpointAfter(head, 0, 0, timeMillis, 0, checkpoint);
+        heads.put(partition, batch.head());
+        announce(List.of(batch));
+    }
+
+    private Snapshot snapshot(int partition, long height) {
+        List<Batch> before = everything.stream()
+                .filter(batch -> batch.partition() == partition && batch.height() <= height)
+                .toList();
+        if (before.isEmpty()) {
+            return Snapshot.empty(ChainHead.genesis(seat.roster().exchange(), partition));
+        }
+        var sequences = new SequenceTree(FakeHistory.sequencesOf(before));
+        Digest historyRoot = MerkleTree.rootOf(before.stream().map(Batch::hash).toList());
+        return new Snapshot(before.getLast().head(), 0, historyRoot, sequences.size(), sequences.root());
+    }
+
     private void announce(List<Batch> batches) {
+        everything.addAll(batches);
         var path = new MerklePath(0, 1, List.of());
         var range = new CertifiedRange(
                 batches, new QuorumProof(Phase.ATTEST, Leaf.of(0, batches.getLast()), path, List.of()));
         unsynced.add(range);
-        serving.certified(batches, () -> range);
+        if (!isSkipping) {
+            serving.certified(batches, () -> range);
+        }
     }
 
     void sync() {
@@ -198,8 +233,8 @@ final class FakeNode implements ServingHost, ShardThread {
         shardTasks.addAll(timers);
         timers.clear();
         runShard();
-        while (!reads.isEmpty()) {
-            reads.remove().run();
+        while (!reads.isEmpty() || !backlogReads.isEmpty()) {
+            (reads.isEmpty() ? backlogReads : reads).remove().run();
             runShard();
         }
     }
@@ -217,6 +252,11 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void read(Runnable task) {
         reads.add(task);
+    }
+
+    @Override
+    public void readBacklog(Runnable task) {
+        backlogReads.add(task);
     }
 
     @Override

@@ -104,4 +104,30 @@ class QueriesTest {
         assertThat(client.refusals()).containsExactly(Refusal.UNAVAILABLE);
         assertThat(client.heightsDelivered(1)).containsExactly(1L);
     }
+
+    @Test
+    void anAnswerFoundWhileCutOffNeverGoesOutUnderABetterStanding() {
+        for (boolean hasCaughtUp : List.of(false, true)) {
+            int partition = hasCaughtUp ? 1 : 2;
+            node.certify(node.slice(node.customs, partition, 0, "a"));
+            node.serving.standingChanged(Standing.CUT_OFF);
+            node.syncAndRun();
+            client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), partition));
+
+            node.serving.standingChanged(Standing.CATCHING_UP);
+            if (hasCaughtUp) {
+                node.certify(node.slice(node.customs, partition, 1, "b"));
+                node.serving.standingChanged(Standing.CURRENT);
+            }
+            node.run();
+            node.syncAndRun();
+        }
+
+        assertThat(client.received(ToClient.Failed.class))
+                .containsExactly(new ToClient.Failed(1, 2, Problem.UNAVAILABLE));
+        assertThat(client.received(ToClient.Latest.class))
+                .extracting(latest ->
+                        Objects.requireNonNull(latest.proof()).header().nextSequence())
+                .containsExactly(2L);
+    }
 }

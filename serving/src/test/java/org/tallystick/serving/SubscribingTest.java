@@ -193,7 +193,10 @@ class SubscribingTest {
                 case 0, 1 -> node.certifyRange(partition, 1 + random.nextInt(3), random.nextInt(9000));
                 case 2 -> node.sync();
                 case 3 -> node.runShard();
-                case 4 -> Optional.ofNullable(node.reads.pollLast()).ifPresent(Runnable::run);
+                case 4 ->
+                    Optional.ofNullable(node.reads.pollLast())
+                            .or(() -> Optional.ofNullable(node.backlogReads.poll()))
+                            .ifPresent(Runnable::run);
                 case 5 -> Optional.ofNullable(node.timers.poll()).ifPresent(Runnable::run);
                 case 6 -> clients.get(who).ask(new ToNode.Credit(random.nextInt(100_000)));
                 case 7 -> clients.get(who).setReading(random.nextInt(3) > 0);
