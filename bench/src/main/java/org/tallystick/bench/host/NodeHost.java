@@ -54,6 +54,9 @@ public final class NodeHost {
             try {
                 var timeline = new FaultTimeline(layout, nodes, clock, background);
                 background.submit(() -> measureDisks(meters));
+                // Counters may be as old as the reading before, so it takes two readings to leave out the connecting.
+                clock.sleepUntil(-1_000_000);
+                meters.forEach(MemberMeter::begin);
                 clock.sleepUntil(0);
                 meters.forEach(MemberMeter::begin);
                 Machine.busyShare();

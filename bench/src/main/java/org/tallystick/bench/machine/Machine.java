@@ -27,6 +27,14 @@ public final class Machine {
         return SYSTEM.getMaxFileDescriptorCount();
     }
 
+    /**
+     * The options for a JVM that shares the machine with others. Left alone, each would size its collector, its compiler and
+     * its pools for all the cores, and ten of them starting a run together then leave little for the run itself.
+     */
+    public static List<String> optionsForShareOf(int cores) {
+        return List.of("-XX:ActiveProcessorCount=" + Math.min(cores(), Math.max(2, cores)), "-XX:CICompilerCount=2");
+    }
+
     /** The words of an environment variable, or none if it is not set. */
     public static List<String> optionsFrom(String variable) {
         String words = Objects.requireNonNullElse(System.getenv(variable), "").strip();

@@ -98,8 +98,7 @@ final class LocalRun {
         var loads = new ArrayList<Workshop.Child>();
         int processes = plan.loadProcesses();
         for (int i = 0; i < processes; i++) {
-            loads.add(
-                    startClients("load-" + i, processes, "load", "--process", "" + i, "--threads", threads(processes)));
+            loads.add(startClients("load-" + i, processes, "load", "--process", "" + i));
         }
         var layout = new Layout(workload);
         int clients = layout.publishers().size() + layout.subscribers().size();
@@ -158,14 +157,7 @@ final class LocalRun {
         List<Integer> honest = plan.readBackFrom();
         var readers = new ArrayList<Workshop.Child>();
         for (int member : honest) {
-            readers.add(startClients(
-                    "read-back-" + member,
-                    honest.size(),
-                    "read-back",
-                    "--members",
-                    "" + member,
-                    "--threads",
-                    threads(honest.size())));
+            readers.add(startClients("read-back-" + member, honest.size(), "read-back", "--members", "" + member));
         }
         // No limit here: a reader gives up by itself when its member stops making progress.
         for (long done = 0; done < honest.size(); Thread.sleep(POLL_MILLIS)) {
@@ -175,15 +167,12 @@ final class LocalRun {
         }
     }
 
-    private static String threads(int processes) {
-        return Integer.toString(Math.clamp(Machine.cores() / processes, 1, 16));
-    }
-
     /** @param peers how many such processes run at once; together they may take half of the machine's memory */
     private Workshop.Child startClients(String name, int peers, String... arguments) throws IOException {
         var options = new ArrayList<>(JAVA_OPTIONS);
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
+        options.addAll(Machine.optionsForShareOf(Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / peers)));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
         started.add(workshop.start(name, options, jars, arguments));

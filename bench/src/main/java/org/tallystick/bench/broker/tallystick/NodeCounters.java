@@ -10,7 +10,7 @@ import org.tallystick.ledger.wire.NodeStatus;
 /** One node's counters, added up over its restarts. Reading them never waits for the node. */
 final class NodeCounters {
     /** They are read once a second, so an answer asked for this long after one reading is fresh at the next. */
-    private static final long ASK_AFTER_MILLIS = 850;
+    private static final long ASK_AFTER_MILLIS = 750;
 
     private final Supplier<CompletableFuture<NodeStatus>> ask;
     private final Supplier<OptionalLong> pid;

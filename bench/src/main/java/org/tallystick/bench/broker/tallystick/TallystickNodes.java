@@ -55,12 +55,22 @@ final class TallystickNodes implements Nodes {
                                 .map(TallystickNodes::kindOf)
                                 .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
-                        .withJvmOptions(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS")),
+                        .withJvmOptions(javaOptions(members.size())),
                 members);
         probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
         for (int member : members) {
             counters.put(member, new NodeCounters(() -> probe.ask(member, false, STATUS_TIMEOUT), () -> pid(member)));
         }
+    }
+
+    private static List<String> javaOptions(int nodesHere) {
+        var options = new ArrayList<String>();
+        if (nodesHere > 1) {
+            // Twice its even share, as the nodes are seldom all busy at once.
+            options.addAll(Machine.optionsForShareOf(2 * Machine.cores() / nodesHere));
+        }
+        options.addAll(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS"));
+        return options;
     }
 
     private static Fault kindOf(FaultSpec fault) {
