@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,11 +16,20 @@ import org.tallystick.transport.config.ClientProfile;
 
 /** The threads that any number of clients share. Each client stays on one of them. Thread-safe. */
 public final class ClientRuntime implements AutoCloseable {
-    private final Transport transport;
+    private static final int MAX_HELPERS = 8;
+
+/** They start when large ranges arrive, and end when none do. Each connection bounds what it gives them. */
+private final ThreadPoolExecutor helpers;
+
+private final Transport transport;
     private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
     public ClientRuntime(int threads) {
         transport = new Transport("tallystick-client", threads);
+int helperCount = Math.max(threads, Math.min(MAX_HELPERS, Runtime.getRuntime().availableProcessors()));
+helpers = new ThreadPoolExecutor(helperCount, helperCount, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
+var thread = new Thread(task, "tallystick-client-verifier"); thread.setDaemon(true); return thread; });
+helpers.allowCoreThreadTimeOut(true);
     }
 
     /** Returns at once. Connections are made when there is work. To override addresses, change the profile's roster. */
@@ -38,7 +50,7 @@ public final class ClientRuntime implements AutoCloseable {
                     "The credential of app '" + identity.credential().app().name() + "' is not valid in exchange '"
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
-        var client = new TallyClient(this, ownsRuntime, identity, new Driver(transport, identity, options));
+        var client = new TallyClient(this, ownsRuntime, identity, new Driver(transport, helpers, identity, options));
         clients.add(client);
         return client;
     }

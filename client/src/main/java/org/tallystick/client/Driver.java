@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import java.util.concurrent.Executor;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.proof.Verifier;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -33,14 +36,12 @@ final class Driver {
     private long timerAtMicros = ClientEngine.NEVER;
     private boolean isInTurn;
 
-    Driver(Transport transport, Identity identity, ClientOptions options) {
-        this.loop = transport.nextLoop();
-        this.engine = new ClientEngine(
-                identity,
-                options,
-                new TlsNetwork(transport, loop, identity, this),
-                new SplittableRandom(SEEDS.nextLong()));
-    }
+Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
+SignatureCache signatures = options.signaturesOrNew();
+var verifier = new Verifier(identity.roster(), signatures);
+this.loop = transport.nextLoop();
+var network = new TlsNetwork(transport, loop, identity, receiver -> new FrameReader(this, receiver, helpers, verifier));
+this.engine = new ClientEngine(identity, options.withSignatures(signatures), network, new SplittableRandom(SEEDS.nextLong())); }
 
     boolean isOwnThread() {
         return loop.isCurrentThread();

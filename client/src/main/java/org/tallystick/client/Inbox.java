@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.Gap;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,14 +26,18 @@ final class Inbox {
     private static final int MAX_POLL_MESSAGES = 500;
     private static final int MAX_ERRORS = 64;
 
-    private final ReentrantLock lock = new ReentrantLock();
+    /** A message or a gap. */
+record Item(@Nullable Message message, @Nullable Gap gap) {
+TopicPartition topicPartition() { return message != null ? message.topicPartition() : Objects.requireNonNull(gap).topicPartition(); } }
+
+private final ReentrantLock lock = new ReentrantLock();
     private final Condition hasNews = lock.newCondition();
     private final Runnable onFullnessChanged;
-    private final Deque<Message> messages = new ArrayDeque<>();
+    private final Deque<Item> items = new ArrayDeque<>();
     private final Deque<ClientException> errors = new ArrayDeque<>();
 
     /** What had arrived for a partition when it was paused. It does not count towards being full. */
-    private final Map<TopicPartition, List<Message>> setAside = new HashMap<>();
+    private final Map<TopicPartition, List<Item>> setAside = new HashMap<>();
 
     private long bytes;
     private volatile boolean isFull;
@@ -46,13 +52,13 @@ final class Inbox {
         return isFull;
     }
 
-    void add(Message message) {
+    void add(Item item) {
         change(() -> {
-            List<Message> aside = setAside.get(message.topicPartition());
+            List<Item> aside = setAside.get(item.topicPartition());
             if (aside != null) {
-                aside.add(message);
+                aside.add(item);
             } else {
-                enqueue(message);
+                enqueue(item);
             }
         });
     }
@@ -81,7 +87,7 @@ final class Inbox {
     }
 
     void resume(TopicPartition partition) {
-        change(() -> Objects.requireNonNullElse(setAside.remove(partition), List.<Message>of())
+        change(() -> Objects.requireNonNullElse(setAside.remove(partition), List.<Item>of())
                 .forEach(this::enqueue));
     }
 
@@ -101,20 +107,21 @@ final class Inbox {
             if (isClosed) {
                 throw TallyClient.closedError();
             }
-            if (messages.isEmpty() && !errors.isEmpty()) {
+            if (items.isEmpty() && !errors.isEmpty()) {
                 throw errors.remove();
             }
-            while (!isPaused && !messages.isEmpty() && taken.size() < MAX_POLL_MESSAGES) {
-                bytes -= costOf(messages.element());
-                taken.add(messages.remove());
-            }
+            for (Item next; !isPaused && (next = items.peek()) != null && taken.size() < MAX_POLL_MESSAGES; ) {
+if (next.gap != null && !taken.isEmpty()) { break; }
+bytes -= costOf(items.remove());
+if (next.gap != null) { throw new ClientException(next.gap); }
+taken.add(next.message); }
         });
         return taken;
     }
 
     private void awaitNews(long nanos) {
         try {
-            for (long left = nanos; left > 0 && !isClosed && (messages.isEmpty() ? errors.isEmpty() : isPaused); ) {
+            for (long left = nanos; left > 0 && !isClosed && (items.isEmpty() ? errors.isEmpty() : isPaused); ) {
                 left = hasNews.awaitNanos(left);
             }
         } catch (InterruptedException e) {
@@ -122,36 +129,28 @@ final class Inbox {
         }
     }
 
-    private void enqueue(Message message) {
-        messages.add(message);
-        bytes += costOf(message);
+    private void enqueue(Item item) {
+        items.add(item);
+        bytes += costOf(item);
     }
 
-    private List<Message> remove(Predicate<TopicPartition> partitions) {
-        var removed = new ArrayList<Message>();
-        messages.removeIf(message -> partitions.test(message.topicPartition()) && removed.add(message));
-        removed.forEach(message -> bytes -= costOf(message));
+    private List<Item> remove(Predicate<TopicPartition> partitions) {
+        var removed = new ArrayList<Item>();
+        items.removeIf(item -> partitions.test(item.topicPartition()) && removed.add(item));
+        removed.forEach(item -> bytes -= costOf(item));
         return removed;
     }
 
-    private static int costOf(Message message) {
-        return message.record().length + MESSAGE_OVERHEAD_BYTES;
+    private static int costOf(Item item) { return (item.message == null ? 0 : item.message.record().length) + MESSAGE_OVERHEAD_BYTES;
     }
 
-    private void change(Runnable action) {
-        boolean hasFlipped;
-        lock.lock();
-        try {
-            action.run();
-            boolean wasFull = isFull;
-            isFull = bytes >= (wasFull ? FULL_BYTES / 2 : FULL_BYTES);
-            hasFlipped = wasFull != isFull;
-            hasNews.signalAll();
-        } finally {
-            lock.unlock();
-        }
-        if (hasFlipped) {
-            onFullnessChanged.run();
-        }
-    }
+private void change(Runnable action) {
+lock.lock();
+try { action.run(); } finally {
+boolean wasFull = isFull;
+boolean isFullNow = bytes >= (wasFull ? FULL_BYTES / 2 : FULL_BYTES);
+isFull = isFullNow;
+hasNews.signalAll();
+lock.unlock();
+if (wasFull != isFullNow) { onFullnessChanged.run(); } } }
 }

@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.Position;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -83,16 +86,21 @@ public final class TallyClient implements AutoCloseable {
         return new Subscriber(this, driver, handler);
     }
 
-    /** @throws IllegalArgumentException if the name or the count is not allowed */
-    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
+    /** A topic that keeps its messages for 30 days. */
+public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) { return createTopic(name, partitionCount, Retention.DEFAULT); }
+
+/** @throws IllegalArgumentException if the name or the count is not allowed */
+public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
         CreateTopic command;
         try {
             command = new CreateTopic(name, partitionCount);
         } catch (MalformedException e) {
             throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
         }
-        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount()));
-    }
+        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount(), retention)); }
+
+/** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
+public CompletableFuture<Extension> proveExtension(Position saved) { return call(() -> driver.engine.proveExtension(saved)); }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
     public CompletableFuture<Topic> topic(String name) {

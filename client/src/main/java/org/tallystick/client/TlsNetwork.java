@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.util.function.Function;
 import java.nio.ByteBuffer;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.engine.Network;
@@ -19,20 +20,20 @@ final class TlsNetwork implements Network {
     private final Transport transport;
     private final Loop loop;
     private final org.tallystick.transport.Identity self;
-    private final Driver driver;
+    private final Function<Receiver, ConnectionHandler> readers;
 
-    TlsNetwork(Transport transport, Loop loop, Identity identity, Driver driver) {
+    TlsNetwork(Transport transport, Loop loop, Identity identity, Function<Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
         this.self = org.tallystick.transport.Identity.ofApp(
                 identity.roster(), identity.credential(), identity.keys().signing());
-        this.driver = driver;
+        this.readers = readers;
     }
 
     @Override
     public Network.Connection connect(int group, int member, Receiver receiver) {
         var connection =
-                transport.connect(loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, new Handler(receiver));
+                transport.connect(loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(receiver));
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {
@@ -49,41 +50,4 @@ final class TlsNetwork implements Network {
         };
     }
 
-    private final class Handler implements ConnectionHandler {
-        private final Receiver receiver;
-
-        Handler(Receiver receiver) {
-            this.receiver = receiver;
-        }
-
-        @Override
-        public void onFrame(org.tallystick.transport.Connection connection, ByteBuffer payload) {
-            driver.setTime();
-            ToClient message;
-            try {
-                message = ByteReader.decode(payload, ToClient::read);
-            } catch (MalformedException e) {
-                receiver.onMalformed(String.valueOf(e.getMessage()));
-                return;
-            }
-            receiver.onMessage(message);
-        }
-
-        @Override
-        public void onFramesRead(org.tallystick.transport.Connection connection) {
-            driver.turn();
-        }
-
-        @Override
-        public void onClose(org.tallystick.transport.Connection connection, TransportException cause) {
-            driver.setTime();
-            receiver.onClosed(printable(String.valueOf(cause.getMessage())));
-            driver.turn();
-        }
-    }
-
-    /** The text may quote the node, and ends up on a terminal. */
-    private static String printable(String text) {
-        return text.replaceAll("\\p{C}", "?");
-    }
 }

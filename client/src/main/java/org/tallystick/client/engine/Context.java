@@ -23,8 +23,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /** What all the parts of one engine share. */
 final class Context {
-    /** Members sign one envelope for many partitions, so a hit comes within milliseconds of the miss, or never. */
-    private static final int SIGNATURES_REMEMBERED = 256;
+    
 
     final Agenda agenda = new Agenda();
     final Identity identity;
@@ -52,7 +51,7 @@ final class Context {
         this.random = random;
         this.verifier = new Verifier(
                 roster,
-                Objects.requireNonNullElseGet(options.signatures(), () -> new SignatureCache(SIGNATURES_REMEMBERED)));
+                options.signaturesOrNew());
         this.home = Objects.checkIndex(
                 Objects.requireNonNullElse(
                         options.home(), identity.credential().app().member()),

@@ -1,11 +1,12 @@
 package org.tallystick.client.engine;
 
-import static org.tallystick.ledger.proof.InvalidProofException.check;
-
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
@@ -14,11 +15,14 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToNode;
+import static org.tallystick.ledger.proof.InvalidProofException.check;
 
-/** A subscriber's place in one partition, and the checks that a range must pass to move it. */
+/** A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it. */
 final class Cursor {
     final TopicPartition name;
     final int partition;
@@ -28,12 +32,12 @@ final class Cursor {
     @Nullable
     Position origin;
 
-    /** Where the application stands: after the last message that it was given. */
+    /** Where the application stands: after the last message or gap that it was given. */
     Start resumeAt;
 
     boolean isPaused;
 
-    /** Whether it has been replaced, dropped, or stopped by an error. */
+    /** Whether it has been replaced or dropped. */
     boolean isRetired;
 
     /** The subscription that the member's deliveries must belong to, once it has confirmed it. */
@@ -42,34 +46,44 @@ final class Cursor {
     boolean isSubscribed;
     int refusals;
 
+    private final Context context;
+    private final Start start;
+
     /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
     private @Nullable ChainHead head;
 
     /** The height to subscribe after, or -1 while that has to be found out. */
     private long height = -1;
 
+    /** A message is wanted if it lies at or after both of these. */
     private long nextOffset;
 
+    private long fromTimeMillis;
+
     Cursor(Context context, Feed feed, TopicPartition name, int partition, Start start) {
+        this.context = context;
         this.feed = feed;
         this.name = name;
         this.partition = partition;
+        this.start = start;
         this.resumeAt = start;
         if (start instanceof Position position) {
-            origin = position;
             // The pinned batch is fetched again: that checks the pin at once, and gets the rest of a half-read batch.
+            origin = position;
             nextOffset = position.nextOffset();
-            height = Math.max(0, position.batch().height() - 1);
+            height = position.batch().height() - 1;
         } else if (start instanceof Start.Offset offset) {
             nextOffset = offset.offset();
+        } else if (start instanceof Start.Time time) {
+            fromTimeMillis = time.timeMillis();
         }
-        if (!(start instanceof Start.End) && nextOffset == 0 && !isPinned()) {
-            startAt(ChainHead.genesis(context.roster.exchange(), partition));
+        if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
+            startAtGenesis();
         }
     }
 
-    private boolean isPinned() {
-        return resumeAt instanceof Position position && position.batch().height() > 0;
+    boolean needsLandmark() {
+        return resumeAt == Start.Landmark.END || resumeAt == Start.Landmark.LATEST_CHECKPOINT;
     }
 
     boolean isActive() {
@@ -93,71 +107,133 @@ final class Cursor {
         return head == null ? 0 : head.timeMillis();
     }
 
-    /** Starts after a proven head that lies at or before the wanted offset. */
+    /** Whether the log up to this head holds nothing that is wanted. */
+    boolean wantsNothingUpTo(ChainHead other) {
+        return other.nextOffset() <= nextOffset || other.timeMillis() < fromTimeMillis;
+    }
+
+    ToNode locateQuestion(long id) {
+        return start instanceof Start.Time
+                ? new ToNode.LocateTime(id, partition, fromTimeMillis)
+                : new ToNode.Locate(id, partition, nextOffset);
+    }
+
+    /** Goes on after a proven head. */
     void startAt(ChainHead proven) {
         head = proven;
         height = proven.height();
+        nextOffset = Math.max(nextOffset, proven.nextOffset());
     }
 
-    void startAtEnd(ChainHead proven) {
+    private void startAtGenesis() {
+        startAt(ChainHead.genesis(context.roster.exchange(), partition));
+    }
+
+    void startAtLandmark(ChainHead proven) {
         startAt(proven);
-        nextOffset = proven.nextOffset();
-        origin = new Position(name, nextOffset, proven);
+        origin = Position.after(name, proven);
         resumeAt = origin;
     }
 
-    /** Takes a member's word for the batch that holds the wanted offset. The first range will show if it is true. */
+    /**
+     * Takes a member's word for the first batch that is wanted, and asks for the one before it too. That batch proves that
+     * nothing wanted was skipped. If it is trimmed, the member has to prove that instead.
+     */
     void startAtClaimed(long batchHeight) {
-        height = batchHeight - 1;
+        if (batchHeight <= 2) {
+            startAtGenesis();
+        } else {
+            height = batchHeight - 2;
+        }
     }
 
     /** One member's word does not carry over to the next. */
     void forgetClaim() {
-        if (head == null && !isPinned()) {
+        if (head == null && !(start instanceof Position)) {
             height = -1;
         }
     }
 
     /**
-     * Verifies a range, and gives out its messages from the wanted offset on.
+     * Checks that a range is certified and is the next one.
      *
      * @throws ClientException if the range is genuine but contradicts the saved position
      */
-    void advance(Context context, CertifiedRange range, Message.Source source, Consumer<Message> out)
-            throws InvalidProofException {
+    void verify(CertifiedRange range) throws InvalidProofException {
         if (head != null) {
             context.verifier.verifyAfter(head, range);
-        } else {
-            check(range.first().height() == height + 1, "the batches do not start where they were asked to");
-            context.verifier.verify(range);
-            checkStart(range.first());
+            return;
         }
-        for (Batch batch : range.batches()) {
-            if (batch.head().nextOffset() > nextOffset) {
-                unpack(context.roster, batch, source, out);
-            }
-        }
-        startAt(range.last().head());
-        refusals = 0;
-    }
-
-    private void checkStart(Batch first) throws InvalidProofException {
-        if (!(resumeAt instanceof Position position)) {
-            check(first.header().firstOffset() <= nextOffset, "it skipped the offset that was asked for");
+        Batch first = range.first();
+        check(first.height() == height + 1, "the batches do not start where they were asked to");
+        context.verifier.verify(range);
+        if (!(start instanceof Position position)) {
+            check(wantsNothingUpTo(first.head()), "it skipped the place that was asked for");
         } else if (!first.head().equals(position.batch()) || first.header().firstOffset() > nextOffset) {
             throw diverged(position);
         }
     }
 
+    /**
+     * Gives out the wanted messages of certified, linked batches that reach beyond the cursor.
+     *
+     * @throws ClientException if they do not join on, which takes more liars than the exchange tolerates
+     */
+    void advance(List<Batch> batches, Message.Source source, Consumer<Message> out) {
+        for (Batch batch : batches) {
+            if (batch.height() <= height) {
+                continue;
+            }
+            if (head != null && !head.isFollowedBy(batch.header())) {
+                throw diverged(Position.after(name, head));
+            }
+            if (!wantsNothingUpTo(batch.head())) {
+                unpack(batch, source, out);
+            }
+            startAt(batch.head());
+        }
+        refusals = 0;
+    }
+
+    /**
+     * Jumps to a trim point, if the proof shows that the batch after {@code askedAfter} is gone.
+     *
+     * @return what the application has missed, if anything
+     */
+    Optional<Gap> skipTo(CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        ChainHead trim = proof.checkpoint().start().head();
+        check(
+                proof.partition() == partition && trim.height() > askedAfter,
+                "it says that data has expired which its own checkpoint keeps");
+        context.verifier.verify(proof);
+        if (trim.height() <= height) {
+            return Optional.empty();
+        }
+        if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
+            throw diverged(position);
+        }
+        boolean isStartingEarliest = start == Start.Landmark.EARLIEST && height == 0;
+        boolean missesSome = !wantsNothingUpTo(trim) && !isStartingEarliest;
+        long fromOffset = nextOffset;
+        startAt(trim);
+        return missesSome ? Optional.of(new Gap(fromOffset, Position.after(name, trim), proof)) : Optional.empty();
+    }
+
+    /** Below the trim point the pin cannot be checked any more, only its plausibility. */
+    private static boolean contradicts(ChainHead trim, ChainHead pinned) {
+        return trim.height() == pinned.height() ? !trim.equals(pinned) : trim.nextOffset() < pinned.nextOffset();
+    }
+
     static ClientException diverged(Position position) {
         return new ClientException(
                 Failure.DIVERGED,
-                "The certified log of " + position.topicPartition() + " does not hold the chain hash saved for offset "
+                "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
                         + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
-                        + " lied than the exchange tolerates. Nothing was read. Keep the position as evidence.");
+                        + " lied than the exchange tolerates. Nothing after it was read. Keep the position as evidence.");
     }
 
-    private void unpack(Roster roster, Batch batch, Message.Source source, Consumer<Message> out) {
+    private void unpack(Batch batch, Message.Source source, Consumer<Message> out) {
+        Roster roster = context.roster;
         long offset = batch.header().firstOffset();
         for (Slice slice : batch.slices()) {
             PublisherId publisher = slice.header().publisher();
@@ -165,8 +241,8 @@ final class Cursor {
             String memberName = member < roster.members().size() ? roster.memberName(member) : "member-" + member;
             long sequence = slice.header().firstSequence();
             for (byte[] record : slice.records().toList()) {
-                if (offset == nextOffset) {
-                    var after = new Position(name, ++nextOffset, batch.head());
+                if (offset >= nextOffset) {
+                    var after = new Position(name, offset + 1, batch.head());
                     out.accept(new Message(after, publisher, memberName, sequence, record, source));
                 }
                 offset++;

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,7 @@ final class Feed implements Traffic {
     private final Agenda.Chore subscribe;
     private final Agenda.Alarm retry;
     private final HeadWatch watch;
+private final Backfill backfill;
     private @Nullable Link link;
     private long receivedBytes;
     private long freeSinceMicros;
@@ -60,6 +62,7 @@ final class Feed implements Traffic {
         this.subscribe = context.agenda.chore(this::subscribe);
         this.retry = context.agenda.alarm(this::retry);
         this.watch = new HeadWatch(context, this);
+this.backfill = new Backfill(context, this);
         route.add(this);
     }
 
@@ -76,23 +79,31 @@ final class Feed implements Traffic {
         return link != null && link.equals(route.reader()) && !subscriber.isPaused() && freeSinceMicros <= micros;
     }
 
-    void add(Cursor cursor) {
+    boolean readsFrom(Link other) { return other.equals(link); }
+
+boolean holds(Cursor cursor) { return cursor.equals(cursors.get(cursor.partition)); }
+
+boolean isPaused() { return subscriber.isPaused(); }
+
+/** Subscribes after the cursor's height. */
+void add(Cursor cursor) {
         cursors.put(cursor.partition, cursor);
         unsubscribed.add(cursor);
         subscribe.request();
         watch.start();
     }
 
-    void remove(Cursor cursor) {
-        if (cursors.remove(cursor.partition, cursor) && link != null && cursor.subscriptionId != 0) {
-            link.send(new ToNode.Unsubscribe(List.of(cursor.partition)));
-        }
-    }
+void remove(Cursor cursor) {
+if (cursors.remove(cursor.partition, cursor)) { suspend(cursor); backfill.proceed(); } }
 
-    void onResumed() {
-        freeSinceMicros = context.now();
-        subscribe.request();
-    }
+/** Ends the cursor's subscription, but keeps watching its partition. */
+void suspend(Cursor cursor) {
+if (link != null && cursor.subscriptionId != 0) { link.send(new ToNode.Unsubscribe(List.of(cursor.partition))); }
+forgetSubscription(cursor); }
+
+private static void forgetSubscription(Cursor cursor) { cursor.isSubscribed = false; cursor.subscriptionId = 0; }
+
+void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfill.proceed(); }
 
     private void subscribe() {
         route.wake();
@@ -105,9 +116,7 @@ final class Feed implements Traffic {
         }
         var request = new ArrayList<Cursor>();
         for (Cursor cursor : unsubscribed) {
-            if (cursor.isActive() && !cursor.isLocated()) {
-                locate(reader, cursor);
-            } else if (cursor.isActive()) {
+            if (holds(cursor) && !cursor.isLocated()) { new Locator(context, reader, cursor).start(); } else if (holds(cursor)) {
                 request.add(cursor);
             }
         }
@@ -122,10 +131,7 @@ final class Feed implements Traffic {
         link = reader;
         freeSinceMicros = context.now();
         unconfirmed.clear();
-        refused.clear();
-        for (Cursor cursor : cursors.values()) {
-            cursor.isSubscribed = false;
-            cursor.subscriptionId = 0;
+        refused.clear(); backfill.end(0); for (Cursor cursor : cursors.values()) { forgetSubscription(cursor);
             cursor.refusals = 0;
             cursor.forgetClaim();
             unsubscribed.add(cursor);
@@ -143,45 +149,8 @@ final class Feed implements Traffic {
                         .toList()));
     }
 
-    /** Finds the batch that holds the cursor's offset, or the head to wait at if the log is not there yet. */
-    private void locate(Link reader, Cursor cursor) {
-        var newest = new ProvenHead(context, cursor.partition);
-        reader.ask(newest::question, headAnswer -> {
-            if (headAnswer == null || !isStillLocating(reader, cursor)) {
-                return;
-            }
-            if (!newest.accept(reader.member, headAnswer)) {
-                onRefused(cursor, headAnswer);
-            } else if (newest.head().nextOffset() <= cursor.nextOffset()) {
-                cursor.startAt(newest.head());
-                add(cursor);
-            } else {
-                reader.ask(id -> new ToNode.Locate(id, cursor.partition, cursor.nextOffset()), answer -> {
-                    if (answer != null && isStillLocating(reader, cursor)) {
-                        onLocated(cursor, answer, newest.head());
-                    }
-                });
-            }
-        });
-    }
-
-    private boolean isStillLocating(Link asked, Cursor cursor) {
-        return asked.equals(link) && cursor.isActive() && !cursor.isLocated();
-    }
-
-    private void onLocated(Cursor cursor, ToClient answer, ChainHead proven) {
-        if (answer instanceof ToClient.Located located && located.height() > 0 && located.height() <= proven.height()) {
-            cursor.startAtClaimed(located.height());
-            add(cursor);
-        } else {
-            onRefused(cursor, answer);
-        }
-    }
-
-    private void onRefused(Cursor cursor, ToClient answer) {
-        Problem problem = answer instanceof ToClient.Failed failed ? failed.problem() : Problem.UNAVAILABLE;
-        cursor.isSubscribed = false;
-        cursor.subscriptionId = 0;
+    void onRefused(Cursor cursor, ToClient answer) {
+        Problem problem = answer instanceof ToClient.Failed failed ? failed.problem() : Problem.UNAVAILABLE; forgetSubscription(cursor);
         if (problem == Problem.DAMAGED && context.options.homeOnly()) {
             subscriber.stop(
                     cursor,
@@ -225,9 +194,10 @@ final class Feed implements Traffic {
         } else if (message instanceof ToClient.Failed failed && from.equals(link)) {
             Cursor cursor = cursors.get(failed.partition());
             if (cursor != null && cursor.subscriptionId != 0 && cursor.subscriptionId == failed.id()) {
-                onRefused(cursor, failed);
-            }
-        }
+                onRefused(cursor, failed); } } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
+Cursor cursor = cursors.get(trimmed.proof().partition());
+if (cursor != null && cursor.isSubscribed && cursor.subscriptionId == trimmed.id()) {
+forgetSubscription(cursor); skip(cursor, trimmed.proof(), cursor.height()); if (holds(cursor)) { add(cursor); } } }
     }
 
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
@@ -241,14 +211,19 @@ final class Feed implements Traffic {
         if (!from.equals(link) || cursor == null || !cursor.isSubscribed) {
             return;
         }
-        var source = new Message.Source(from.member, from.standing() != Standing.CURRENT);
-        try {
-            cursor.advance(context, range, source, message -> subscriber.enqueue(cursor, message));
-            receivedBytes += range.sizeBytes();
-        } catch (ClientException diverged) {
-            subscriber.stop(cursor, diverged);
-        }
-    }
+try { cursor.verify(range); } catch (ClientException diverged) { subscriber.stop(cursor, diverged); return; }
+take(cursor, range, from.source());
+backfill.consider(from, cursor, range);
+}
+
+/** Call only with a range whose certificate has been verified. */
+void take(Cursor cursor, CertifiedRange range, Message.Source source) {
+try { cursor.advance(range.batches(), source, message -> subscriber.enqueue(cursor, message)); receivedBytes += range.sizeBytes(); }
+catch (ClientException diverged) { subscriber.stop(cursor, diverged); } }
+
+void skip(Cursor cursor, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+try { cursor.skipTo(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(cursor, gap)); }
+catch (ClientException diverged) { subscriber.stop(cursor, diverged); } }
 
     @Override
     public boolean isWaiting() {
@@ -269,8 +244,7 @@ final class Feed implements Traffic {
     }
 
     void close() {
-        cursors.clear();
-        unsubscribed.clear();
+        cursors.clear(); backfill.end(0); unsubscribed.clear();
         refused.clear();
         route.remove(this);
     }

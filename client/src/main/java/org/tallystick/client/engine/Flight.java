@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.wire.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Records;
@@ -32,9 +33,8 @@ final class Flight {
     /** The proof that it is logged, kept until the slices before it have theirs. */
     ToClient.@Nullable Logged logged;
 
-    // One bit for each member.
-    private int sayGap;
-    private int sayNotAuthentic;
+    /** By reason, one bit for each member that gave it. */
+private int @Nullable [] refusers;
 
     Flight(Lane lane, SliceHeader header, Records records, List<Pending> messages, boolean maySkip) {
         this.lane = lane;
@@ -68,13 +68,9 @@ final class Flight {
                         || (other.session() > header.session() && other.nextSequence() <= header.firstSequence()));
     }
 
-    /** Returns how many members have said that it skips numbers, or else that it is not authentic. */
-    int countRefusal(int member, boolean isGap) {
-        if (isGap) {
-            sayGap |= 1 << member;
-            return Integer.bitCount(sayGap);
-        }
-        sayNotAuthentic |= 1 << member;
-        return Integer.bitCount(sayNotAuthentic);
-    }
+/** Returns how many members have given this reason. */
+int countRefusal(int member, Refusal reason) {
+if (refusers == null) { refusers = new int[Refusal.values().length]; }
+refusers[reason.ordinal()] |= 1 << member;
+return Integer.bitCount(refusers[reason.ordinal()]); }
 }

@@ -185,7 +185,7 @@ final class GovernanceReader implements Traffic {
         // A wait that begins later may be for a topic created after these answers.
         List<Wait> covered = List.copyOf(waits);
         var newest = new ProvenHead(context, catalog.head());
-        Survey.run(context, route, newest::question, newest, context.quorum(), answers -> {
+        Survey.run(context, route, newest, answers -> {
             boolean isQuorum = answers >= context.quorum();
             expect(newest.head().height());
             for (Wait wait : covered) {

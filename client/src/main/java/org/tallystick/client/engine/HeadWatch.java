@@ -160,7 +160,7 @@ final class HeadWatch {
             witness.isBusy = false;
             Cursor cursor = feed.cursors().get(partition);
             if (answer != null && cursor != null && newest.accept(witness.link.member, answer)) {
-                trial.begin(cursor, newest.head().height(), witness.link.member);
+                trial.begin(cursor, newest.head(), witness.link.member);
             }
         });
     }

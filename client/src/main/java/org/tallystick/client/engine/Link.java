@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.model.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -65,7 +66,9 @@ final class Link implements Network.Receiver {
         return standing;
     }
 
-    boolean isClosed() {
+    Message.Source source() { return new Message.Source(member, standing != Standing.CURRENT); }
+
+boolean isClosed() {
         return isClosed;
     }
 
@@ -142,8 +145,8 @@ final class Link implements Network.Receiver {
         } else if (message instanceof ToClient.Status status) {
             return status.id();
         } else if (message instanceof ToClient.Pong pong) {
-            return pong.id();
-        }
+            return pong.id(); } else if (message instanceof ToClient.Fetched fetched) { return fetched.id(); }
+else if (message instanceof ToClient.Trimmed trimmed) { return trimmed.id(); } else if (message instanceof ToClient.LatestCheckpoint checkpoint) { return checkpoint.id(); }
         return message instanceof ToClient.Failed failed ? failed.id() : 0;
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.client.model.MemberChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -203,7 +205,11 @@ final class Outbox implements Traffic {
                 context.verifier.verify(logged.proof());
                 lane.onLogged(logged);
             }
-        } else if (message instanceof ToClient.Refused refused
+        } else if (message instanceof ToClient.Expired expired) {
+SequenceProof proof = expired.proof();
+Lane lane = lanes.get(proof.trim().partition());
+if (lane != null && proof.entry().publisher().equals(publisher)) { context.verifier.verify(proof); lane.onExpired(proof); }
+} else if (message instanceof ToClient.Refused refused
                 && refused.publisher().equals(publisher)) {
             Lane lane = lanes.get(refused.partition());
             Flight flight = lane == null ? null : lane.flightAt(refused.firstSequence());
@@ -215,8 +221,10 @@ final class Outbox implements Traffic {
 
     /** A refusal is one member's word. It ends a slice only if f+1 give it, and it never renumbers one. */
     private void onRefused(Link from, Flight flight, Refusal reason) {
-        if (reason == Refusal.NOT_AUTHENTIC || (reason == Refusal.SEQUENCE_GAP && flight.maySkip)) {
-            if (flight.countRefusal(from.member, reason == Refusal.SEQUENCE_GAP) > context.maxFaulty()) {
+        if (reason == Refusal.DISK_FULL && route.uses(from)) {
+route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
+outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full"); }
+if (flight.lane.couldBeRefused(flight, reason)) { if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
                 believe(flight, reason);
                 return;
             }
@@ -248,8 +256,7 @@ final class Outbox implements Traffic {
     private void believe(Flight flight, Refusal reason) {
         heldUntilMicros = Long.MIN_VALUE;
         holdMicros = FIRST_HOLD_MICROS;
-        if (reason == Refusal.SEQUENCE_GAP) {
-            flight.lane.onGap(flight);
+        if (reason != Refusal.NOT_AUTHENTIC) { flight.lane.onRefused(flight, reason);
             return;
         }
         var error = new ClientException(

@@ -21,7 +21,10 @@ final class Outcomes {
     /** The messages that the application has not heard about, oldest first. */
     private final Set<Pending> untold = new LinkedHashSet<>(2);
 
-    Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
+    /** The likely cause of a timeout, until the next acknowledgement. */
+private @Nullable String suspectedCause;
+
+Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
         this.context = context;
         this.onReleased = onReleased;
         this.timeoutMicros = deliveryTimeout == null ? 0 : Context.microsOf(deliveryTimeout);
@@ -41,7 +44,9 @@ final class Outcomes {
         return untold.contains(message);
     }
 
-    void acknowledge(Pending message, Receipt receipt) {
+    void blame(String cause) { suspectedCause = cause; }
+
+void acknowledge(Pending message, Receipt receipt) { suspectedCause = null;
         release(message);
         if (untold.remove(message)) {
             context.complete(message.receipt, receipt);
@@ -87,7 +92,7 @@ final class Outcomes {
                 expiry.setIn(leftMicros);
                 return;
             }
-            String when = " within " + timeoutMicros / Agenda.MILLIS + " ms";
+            String when = " within " + timeoutMicros / Agenda.MILLIS + " ms" + (suspectedCause == null ? "" : " (" + suspectedCause + ")");
             if (oldest.queue != null && oldest.queue.remove(oldest)) {
                 fail(
                         oldest,

@@ -7,7 +7,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** The newest head of one partition that any member asked has proved. */
-final class ProvenHead implements Survey.Judge {
+final class ProvenHead implements Survey.Inquiry {
     private final Context context;
     private ChainHead head;
 
@@ -25,7 +25,8 @@ final class ProvenHead implements Survey.Judge {
         return head;
     }
 
-    ToNode question(long id) {
+    @Override
+public ToNode question(long id) {
         return new ToNode.HeadProofQuery(id, head.partition());
     }
 

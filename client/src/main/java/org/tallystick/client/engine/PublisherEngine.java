@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.proof.SequenceProof;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -170,7 +171,7 @@ public final class PublisherEngine {
                 context,
                 routes.main(group),
                 queryId -> new ToNode.SequenceQuery(queryId, id, partition),
-                (member, answer) -> answer instanceof ToClient.Latest latest && learn(lane, latest.proof()),
+                (member, answer) -> answer instanceof ToClient.Latest latest && learn(lane, latest),
                 context.quorum(),
                 answers -> {
                     if (answers >= context.quorum() || stoppedBy != null) {
@@ -196,16 +197,21 @@ public final class PublisherEngine {
         }
     }
 
-    private boolean learn(Lane lane, @Nullable SliceProof latest) throws InvalidProofException {
-        if (latest != null && latest.header().nextSequence() > lane.provenNextSequence()) {
-            InvalidProofException.check(
-                    latest.header().publisher().equals(id) && latest.header().partition() == lane.partition,
-                    "the proof is for another publisher or partition");
-            context.verifier.verify(latest);
-            lane.learn(latest.header());
-        }
-        return true;
-    }
+private boolean learn(Lane lane, ToClient.Latest latest) throws InvalidProofException {
+SliceProof slice = latest.proof();
+if (slice != null && slice.header().nextSequence() > lane.provenNextSequence()) {
+checkOwn(lane, slice.header().publisher(), slice.header().partition());
+context.verifier.verify(slice);
+lane.learn(slice.header().session(), slice.header().nextSequence()); }
+SequenceProof expired = latest.expired();
+if (expired != null && expired.entry().nextSequence() > lane.provenNextSequence()) {
+checkOwn(lane, expired.entry().publisher(), expired.trim().partition());
+context.verifier.verify(expired);
+lane.learn(expired.entry().session(), expired.entry().nextSequence()); }
+return true; }
+
+private void checkOwn(Lane lane, PublisherId publisher, int partition) throws InvalidProofException {
+InvalidProofException.check(publisher.equals(id) && partition == lane.partition, "the proof is for another publisher or partition"); }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
     public CompletableFuture<Void> flush() {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -19,7 +20,8 @@ import org.tallystick.ledger.wire.ToClient;
  * meanwhile. So when all members are equally bad, the client keeps the connection that it has.
  */
 final class Route {
-    private record Suspicion(Object accuser, Reason reason, String detail) {}
+    private record Suspicion(Object accuser, Reason reason, String detail) {
+boolean sparesReaders() { return reason == Reason.SLOW || reason == Reason.DISK_FULL; } }
 
     final int group;
     final Reputations reputations;
@@ -90,7 +92,12 @@ final class Route {
         return current != null && current.standing() == Standing.CURRENT ? current : null;
     }
 
-    /** Connects if need be. A side link closes by itself when it is left unused. */
+    /** Every open link whose member answers readers. */
+List<Link> readableLinks() {
+return Arrays.stream(links).filter(link -> link != null && !link.isClosed() && link.standing() != null && link.standing() != Standing.CATCHING_UP).toList();
+}
+
+/** Connects if need be. A side link closes by itself when it is left unused. */
     Link linkTo(int member) {
         Link link = existingLink(member);
         if (link == null) {
@@ -108,7 +115,7 @@ final class Route {
 
     /** Looks for a better member. Returns false if the member is under suspicion already. */
     boolean suspect(Object accuser, Reason reason, String detail) {
-        boolean outweighs = suspicion == null || (suspicion.reason == Reason.SLOW && reason != Reason.SLOW);
+        boolean outweighs = suspicion == null || (suspicion.sparesReaders() && reason != Reason.SLOW && reason != suspicion.reason);
         if (current == null || !outweighs) {
             return false;
         }
@@ -132,7 +139,7 @@ final class Route {
 
     /** True if the member in use can at least be read from, for all that the client knows. */
     boolean servesReaders() {
-        return reader() != null && (suspicion == null || suspicion.reason == Reason.SLOW);
+        return reader() != null && (suspicion == null || suspicion.sparesReaders());
     }
 
     /** Whether the client would be better off with this link than it is now. */

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.model.Gap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,11 +29,8 @@ import org.tallystick.ledger.log.ChainHead;
 public final class SubscriberEngine {
     private static final long RESURVEY_MICROS = Agenda.SECONDS;
 
-    /** A message, or the error that follows the partition's last one. */
-    private record Item(
-            Cursor cursor,
-            @Nullable Message message,
-            @Nullable ClientException error) {}
+/** One of a message, a gap, and the error that follows the partition's last message. */
+private record Item(Cursor cursor, @Nullable Message message, @Nullable Gap gap, @Nullable ClientException error) {}
 
     private final Context context;
     private final Routes routes;
@@ -143,8 +141,7 @@ public final class SubscriberEngine {
         var cursor = new Cursor(context, feed, name, partition, start);
         cursors.put(name, cursor);
         var fixed = new CompletableFuture<Void>();
-        if (start instanceof Start.End) {
-            findEnd(cursor, fixed);
+        if (cursor.needsLandmark()) { findLandmark(cursor, fixed);
         } else {
             activate(cursor, fixed);
         }
@@ -157,20 +154,16 @@ public final class SubscriberEngine {
                 : pinned.equals(ChainHead.genesis(context.roster.exchange(), partition));
     }
 
-    /** An end that is too early only gives the application some older messages, so any answers will do if few come. */
-    private void findEnd(Cursor cursor, CompletableFuture<Void> fixed) {
-        var newest = new ProvenHead(context, cursor.partition);
-        Survey.run(context, cursor.feed.route, newest::question, newest, context.quorum(), answers -> {
-            if (cursor.isRetired) {
-                fixed.complete(null);
-            } else if (answers > 0) {
-                cursor.startAtEnd(newest.head());
-                activate(cursor, fixed);
-            } else {
-                context.agenda.alarm(() -> findEnd(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS));
-            }
-        });
-    }
+/** A start that is too early only gives the application some older messages, so any answers will do if few come. */
+private void findLandmark(Cursor cursor, CompletableFuture<Void> fixed) {
+var end = new ProvenHead(context, cursor.partition);
+var checkpoint = new ProvenCheckpoint(context, cursor.partition, null);
+boolean isEnd = cursor.resumeAt == Start.Landmark.END;
+Survey.run(context, cursor.feed.route, isEnd ? end : checkpoint, answers -> {
+if (cursor.isRetired) { fixed.complete(null); } else if (answers > 0) {
+cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head()); activate(cursor, fixed);
+} else { context.agenda.alarm(() -> findLandmark(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS)); } });
+}
 
     private void activate(Cursor cursor, CompletableFuture<Void> fixed) {
         cursor.isPaused = paused.contains(cursor.name);
@@ -219,7 +212,7 @@ public final class SubscriberEngine {
         if (!paused.remove(partition) || cursor == null || !cursor.isPaused) {
             return;
         }
-        if (cursor.resumeAt instanceof Start.End) {
+        if (cursor.needsLandmark()) {
             cursor.isPaused = false;
         } else {
             open(Objects.requireNonNull(topics.known(partition.topic())), partition.partition(), cursor.resumeAt);
@@ -244,14 +237,14 @@ public final class SubscriberEngine {
     }
 
     void enqueue(Cursor cursor, Message message) {
-        backlog.add(new Item(cursor, message, null));
-        drain.request();
-    }
+        backlog.add(new Item(cursor, message, null, null)); drain.request(); }
+
+void enqueue(Cursor cursor, Gap gap) { backlog.add(new Item(cursor, null, gap, null)); drain.request(); }
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
     void stop(Cursor cursor, ClientException error) {
         cursor.feed.remove(cursor);
-        backlog.add(new Item(cursor, null, error));
+        backlog.add(new Item(cursor, null, null, error));
         drain.request();
     }
 
@@ -264,7 +257,7 @@ public final class SubscriberEngine {
             if (item.message != null) {
                 item.cursor.resumeAt = item.message.positionAfter();
                 handler.onMessage(item.message);
-            } else if (item.error != null && !item.error.equals(lastError)) {
+            } else if (item.gap != null) { item.cursor.resumeAt = item.gap.resumeAt(); handler.onGap(item.gap); } else if (item.error != null && !item.error.equals(lastError)) {
                 lastError = item.error;
                 handler.onError(item.error);
             }

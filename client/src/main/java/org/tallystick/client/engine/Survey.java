@@ -17,7 +17,10 @@ final class Survey {
         boolean accept(int member, ToClient answer) throws InvalidProofException;
     }
 
-    private final Agenda.Alarm timeout;
+    /** A judge with its own question. */
+interface Inquiry extends Judge { ToNode question(long id); }
+
+private final Agenda.Alarm timeout;
     private final IntConsumer whenDone;
     private int answers;
     private int outstanding;
@@ -28,7 +31,10 @@ final class Survey {
         this.timeout = context.agenda.alarm(this::finish);
     }
 
-    /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
+    /** Waits for a quorum of answers. */
+static void run(Context context, Route route, Inquiry inquiry, IntConsumer whenDone) { run(context, route, inquiry::question, inquiry, context.quorum(), whenDone); }
+
+/** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
     static void run(
             Context context,
             Route route,

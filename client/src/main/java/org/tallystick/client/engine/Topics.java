@@ -126,7 +126,7 @@ final class Topics {
                                         + command.partitionCount() + " more partitions. Ask for fewer."));
                     } else {
                         boolean isOurs =
-                                topic.createdAtHeight() == height && topic.partitionCount() == command.partitionCount();
+                                topic.createdAtHeight() == height && topic.partitionCount() == command.partitionCount() && topic.retention().equals(command.retention());
                         result.complete(new TopicCreation(use(topic), !isOurs));
                     }
                 },

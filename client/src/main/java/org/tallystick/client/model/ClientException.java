@@ -2,6 +2,8 @@ package org.tallystick.client.model;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 
 /** Any failure that the client reports. A future fails with it as the cause. */
@@ -9,16 +11,23 @@ public final class ClientException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final Failure failure;
-    private final transient @Nullable SliceProof evidence;
+    private final transient @Nullable Object proof;
 
     public ClientException(Failure failure, String message) {
         this(failure, message, null);
     }
 
-    public ClientException(Failure failure, String message, @Nullable SliceProof evidence) {
+    /** @param proof a verified slice or sequence proof */
+    public ClientException(Failure failure, String message, @Nullable Encodable proof) {
         super(message);
         this.failure = failure;
-        this.evidence = evidence;
+        this.proof = proof;
+    }
+
+    public ClientException(Gap gap) {
+        super(gap.toString());
+        this.failure = Failure.GAP;
+        this.proof = gap;
     }
 
     public Failure failure() {
@@ -27,6 +36,15 @@ public final class ClientException extends RuntimeException {
 
     /** For a conflict or a fencing, the verified slice that the log holds instead. */
     public Optional<SliceProof> evidence() {
-        return Optional.ofNullable(evidence);
+        return proof instanceof SliceProof slice ? Optional.of(slice) : Optional.empty();
+    }
+
+    /** Stands in for {@link #evidence} or a receipt once the slice has expired. */
+    public Optional<SequenceProof> expiredEvidence() {
+        return proof instanceof SequenceProof sequence ? Optional.of(sequence) : Optional.empty();
+    }
+
+    public Optional<Gap> gap() {
+        return proof instanceof Gap gap ? Optional.of(gap) : Optional.empty();
     }
 }

@@ -21,7 +21,12 @@ public record ClientOptions(
     public static final ClientOptions DEFAULT =
             new ClientOptions(null, false, null, Duration.ofSeconds(30), MemberListener.NONE);
 
-    public ClientOptions withHome(int member) {
+    /** Members sign one envelope for many partitions, so a hit comes within milliseconds of the miss, or never. */
+private static final int SIGNATURES_REMEMBERED = 256;
+
+public SignatureCache signaturesOrNew() { return signatures != null ? signatures : new SignatureCache(SIGNATURES_REMEMBERED); }
+
+public ClientOptions withHome(int member) {
         return new ClientOptions(member, homeOnly, signatures, requestTimeout, listener);
     }
 

@@ -20,7 +20,11 @@ public enum Failure {
     SEQUENCE_CONFLICT,
     /** f+1 members say that the sequence numbers before this one are not in the log. */
     SEQUENCE_GAP,
-    /** A later process has taken over this publisher ID. The message was not published. */
+    /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
+RECEIPT_EXPIRED,
+/** f+1 members say that the partition has as many publisher IDs as it may. The message was not published. */
+TOO_MANY_PUBLISHERS,
+/** A later process has taken over this publisher ID. The message was not published. */
     FENCED,
     /** The credential is not valid in this exchange. */
     NOT_AUTHENTIC,
@@ -28,6 +32,12 @@ public enum Failure {
     BAD_DATA,
     /** The certified log does not hold the chain hash that a saved position pins. */
     DIVERGED,
-    /** The client, publisher or subscriber was closed first. Nothing was published. */
+    /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
+GAP,
+/** The batch that a position pins has expired, so nothing can be proved about it. */
+POSITION_EXPIRED,
+/** The partition's latest checkpoint is older than the position. */
+NO_CHECKPOINT_YET,
+/** The client, publisher or subscriber was closed first. Nothing was published. */
     CLOSED
 }

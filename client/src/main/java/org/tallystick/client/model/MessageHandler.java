@@ -4,7 +4,10 @@ package org.tallystick.client.model;
 public interface MessageHandler {
     void onMessage(Message message);
 
-    /** Reading of a partition or topic has stopped, until the application seeks or subscribes again. */
+    /** Comes in its place among the partition's messages. Reading goes on after it. */
+default void onGap(Gap gap) { onError(new ClientException(gap)); }
+
+/** Unless it is a gap, reading of a partition or topic has stopped, until the application seeks again. */
     default void onError(ClientException error) {
         System.getLogger(MessageHandler.class.getName()).log(System.Logger.Level.ERROR, error.getMessage());
     }

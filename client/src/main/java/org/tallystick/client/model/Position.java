@@ -22,9 +22,8 @@ public record Position(TopicPartition topicPartition, long nextOffset, ChainHead
                 "a position lies outside its batch");
     }
 
-    public boolean isMidBatch() {
-        return nextOffset < batch.nextOffset();
-    }
+    /** After the last message up to this head. */
+public static Position after(TopicPartition topicPartition, ChainHead head) { return new Position(topicPartition, head.nextOffset(), head); }
 
     /** Reads what {@link #encode} wrote. */
     public static Position decode(byte[] bytes) {

@@ -1,7 +1,8 @@
 package org.tallystick.client.model;
 
+
 /** Where a subscriber starts reading a partition. A saved {@link Position} is one too. */
-public sealed interface Start permits Start.Offset, Start.End, Position {
+public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, Position {
     /** An offset that the log has not reached yet is waited for. */
     record Offset(long offset) implements Start {
         public Offset {
@@ -11,18 +12,40 @@ public sealed interface Start permits Start.Offset, Start.End, Position {
         }
     }
 
-    record End() implements Start {}
+    record Time(long timeMillis) implements Start {}
 
+    enum Landmark implements Start {
+        EARLIEST,
+        LATEST_CHECKPOINT,
+        END
+    }
+
+    /** Offset 0. If that has expired, the subscriber is told of the {@link Gap}. */
     static Start beginning() {
         return new Offset(0);
+    }
+
+    /** The oldest message that is still kept. What has expired before it is no gap. */
+    static Start earliest() {
+        return Landmark.EARLIEST;
     }
 
     static Start offset(long offset) {
         return new Offset(offset);
     }
 
+    /** The first message whose certified time is not before this. */
+    static Start time(long timeMillis) {
+        return new Time(Math.max(0, Math.min(timeMillis, 1L << 61)));
+    }
+
+    /** After the newest checkpoint that any member can prove, or at the beginning if there is none. */
+    static Start latestCheckpoint() {
+        return Landmark.LATEST_CHECKPOINT;
+    }
+
     /** After the newest message that any member can prove. */
     static Start end() {
-        return new End();
+        return Landmark.END;
     }
 }

@@ -1,0 +1,231 @@
+package org.tallystick.client.engine;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Reads one partition's long backlog in stripes, from every member that the subscriber has a link to. Each range carries
+ * its own certificate, so it is checked as it arrives, and linked to the chain when its turn comes. On any trouble with the
+ * member in use, the partition goes back to its subscription, which has the means to judge that member.
+ */
+final class Backfill {
+    /** A smaller backlog is read as fast by the subscription alone. */
+    private static final long WORTHWHILE_BYTES = 64L * Limits.MIB;
+
+    /** A member that sends ranges this large is probably working through a backlog. */
+    private static final int TELLING_RANGE_BYTES = 64 * Limits.KIB;
+
+    private static final int STRIPE_BYTES = 2 * Limits.MIB;
+    private static final int RANGE_BYTES = 512 * Limits.KIB;
+    private static final int MAX_STRIPES = 8;
+    private static final long PATIENCE_MICROS = Agenda.SECONDS;
+    private static final long LOOK_AGAIN_MICROS = Agenda.SECONDS;
+    private static final long COOL_OFF_MICROS = 30 * Agenda.SECONDS;
+
+    private record Fetched(CertifiedRange range, Message.Source source) {}
+
+    private static final class Stripe {
+        final long untilHeight;
+        final Deque<Fetched> fetched = new ArrayDeque<>();
+        long afterHeight;
+
+        @Nullable
+        Request request;
+
+        Stripe(long afterHeight, long untilHeight) {
+            this.afterHeight = afterHeight;
+            this.untilHeight = untilHeight;
+        }
+    }
+
+    private record Request(Link link, long afterHeight, long atMicros) {}
+
+    private final Context context;
+    private final Feed feed;
+    private final Agenda.Chore step;
+    private final Agenda.Alarm check;
+    private final Deque<Stripe> stripes = new ArrayDeque<>(1);
+
+    /** By member, how long its answers take. Slow and failing members get no more requests than they deserve. */
+    private final long[] answerMicros;
+
+    private @Nullable Cursor cursor;
+    private long plannedHeight;
+    private long claimedHeight;
+    private long batchBytes;
+    private long heldBytes;
+    private long lookAtMicros = Long.MIN_VALUE;
+
+    Backfill(Context context, Feed feed) {
+        this.context = context;
+        this.feed = feed;
+        this.step = context.agenda.chore(this::step);
+        this.check = context.agenda.alarm(this::check);
+        this.answerMicros = new long[context.roster.members().size()];
+    }
+
+    /** Call with each range that a subscription delivers. A false claim of a backlog only ends in an empty answer. */
+    void consider(Link link, Cursor behind, CertifiedRange delivered) {
+        if (cursor != null || context.now() < lookAtMicros || delivered.sizeBytes() < TELLING_RANGE_BYTES) {
+            return;
+        }
+        lookAtMicros = context.now() + LOOK_AGAIN_MICROS;
+        long typicalBytes = delivered.sizeBytes() / delivered.batches().size();
+        link.ask(id -> new ToNode.HeadQuery(id, List.of(behind.partition)), answer -> {
+            if (answer instanceof ToClient.Heads heads && !heads.heights().isEmpty()) {
+                long height = heads.heights().get(0).height();
+                if (height - behind.height() > WORTHWHILE_BYTES / typicalBytes) {
+                    begin(behind, height, typicalBytes);
+                }
+            }
+        });
+    }
+
+    private void begin(Cursor behind, long height, long typicalBytes) {
+        if (cursor == null && feed.holds(behind) && behind.isSubscribed) {
+            feed.suspend(behind);
+            cursor = behind;
+            plannedHeight = behind.height();
+            claimedHeight = height;
+            batchBytes = typicalBytes;
+            Arrays.fill(answerMicros, Agenda.MILLIS);
+            proceed();
+        }
+    }
+
+    void proceed() {
+        if (cursor != null) {
+            step.request();
+        }
+    }
+
+    /** Hands over one range at a time, so that the application can pause between them. */
+    private void step() {
+        Cursor reading = cursor;
+        if (reading == null || feed.isPaused()) {
+            return;
+        }
+        while (stripes.size() < MAX_STRIPES && plannedHeight < claimedHeight) {
+            long untilHeight = Math.min(claimedHeight, plannedHeight + Math.max(1, STRIPE_BYTES / batchBytes));
+            stripes.add(new Stripe(plannedHeight, untilHeight));
+            plannedHeight = untilHeight;
+        }
+        Stripe first = stripes.peek();
+        if (first == null || !feed.holds(reading)) {
+            end(0);
+            return;
+        }
+        for (Stripe stripe : stripes) {
+            boolean hasRoom = stripe.equals(first) || heldBytes < (long) MAX_STRIPES * STRIPE_BYTES;
+            if (stripe.request == null && stripe.afterHeight < stripe.untilHeight && hasRoom) {
+                fetch(reading, stripe);
+            }
+        }
+        Fetched next = first.fetched.poll();
+        if (next != null) {
+            heldBytes -= next.range.sizeBytes();
+            feed.take(reading, next.range, next.source);
+            step.request();
+        } else if (first.afterHeight >= first.untilHeight) {
+            stripes.remove();
+            step.request();
+        }
+    }
+
+    private void fetch(Cursor reading, Stripe stripe) {
+        check.setIn(PATIENCE_MICROS / 4);
+        feed.route.readableLinks().stream()
+                .min(Comparator.comparingLong(this::expectedWaitMicros))
+                .ifPresent(link -> {
+                    var request = new Request(link, stripe.afterHeight, context.now());
+                    stripe.request = request;
+                    link.ask(
+                            id -> new ToNode.Fetch(
+                                    id, reading.partition, request.afterHeight, stripe.untilHeight, RANGE_BYTES),
+                            answer -> onAnswer(reading, stripe, request, answer));
+                });
+    }
+
+    private long expectedWaitMicros(Link link) {
+        long waiting = stripes.stream()
+                .filter(stripe -> stripe.request != null && stripe.request.link.equals(link))
+                .count();
+        return (waiting + 1) * answerMicros[link.member];
+    }
+
+    private void onAnswer(Cursor reading, Stripe stripe, Request request, @Nullable ToClient answer)
+            throws InvalidProofException {
+        if (!request.equals(stripe.request) || !feed.holds(reading)) {
+            proceed();
+            return;
+        }
+        stripe.request = null;
+        proceed();
+        Link link = request.link;
+        CertifiedRange range = answer instanceof ToClient.Fetched fetched ? fetched.range() : null;
+        if (range != null) {
+            InvalidProofException.check(
+                    range.partition() == reading.partition && range.first().height() == request.afterHeight + 1,
+                    "the batches do not start where they were asked to");
+            context.verifier.verify(range);
+            stripe.fetched.add(new Fetched(range, link.source()));
+            stripe.afterHeight = range.last().height();
+            heldBytes += range.sizeBytes();
+            batchBytes = (3 * batchBytes + range.sizeBytes() / range.batches().size()) / 4;
+            answerMicros[link.member] = 1 + (3 * answerMicros[link.member] + context.now() - request.atMicros) / 4;
+        } else if (answer instanceof ToClient.Trimmed trimmed) {
+            // What is held lies before the trim point, and is dropped with the rest: the gap begins at the cursor.
+            feed.skip(reading, trimmed.proof(), request.afterHeight);
+            end(0);
+        } else {
+            giveUpOn(link);
+        }
+    }
+
+    private void check() {
+        for (Stripe stripe : List.copyOf(stripes)) {
+            Request request = stripe.request;
+            if (request != null && context.now() - request.atMicros > PATIENCE_MICROS) {
+                stripe.request = null;
+                giveUpOn(request.link);
+            } else if (request != null) {
+                check.setIn(PATIENCE_MICROS / 4);
+            }
+        }
+        proceed();
+    }
+
+    private void giveUpOn(Link link) {
+        answerMicros[link.member] = COOL_OFF_MICROS;
+        if (feed.readsFrom(link)) {
+            end(COOL_OFF_MICROS);
+        }
+    }
+
+    /** Gives the partition back to its subscription. */
+    void end(long coolOffMicros) {
+        Cursor ended = cursor;
+        if (ended == null) {
+            return;
+        }
+        cursor = null;
+        stripes.forEach(stripe -> stripe.request = null);
+        stripes.clear();
+        heldBytes = 0;
+        check.cancel();
+        lookAtMicros = context.now() + coolOffMicros;
+        if (feed.holds(ended)) {
+            feed.add(ended);
+        }
+    }
+}

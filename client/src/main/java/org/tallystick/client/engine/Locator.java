@@ -1,0 +1,55 @@
+package org.tallystick.client.engine;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+
+/** Asks one member where a cursor's offset or time lies, or for the head to wait at if the log is not there yet. */
+final class Locator {
+    private final Feed feed;
+    private final Link link;
+    private final Cursor cursor;
+    private final ProvenHead newest;
+
+    Locator(Context context, Link link, Cursor cursor) {
+        this.feed = cursor.feed;
+        this.link = link;
+        this.cursor = cursor;
+        this.newest = new ProvenHead(context, cursor.partition);
+    }
+
+    void start() {
+        link.ask(newest::question, this::onHead);
+    }
+
+    private void onHead(@Nullable ToClient answer) throws InvalidProofException {
+        if (answer == null || !isStillNeeded()) {
+            return;
+        }
+        if (!newest.accept(link.member, answer)) {
+            feed.onRefused(cursor, answer);
+        } else if (cursor.wantsNothingUpTo(newest.head())) {
+            cursor.startAt(newest.head());
+            feed.add(cursor);
+        } else {
+            link.ask(cursor::locateQuestion, this::onLocated);
+        }
+    }
+
+    private void onLocated(@Nullable ToClient answer) {
+        if (answer == null || !isStillNeeded()) {
+            return;
+        }
+        if (answer instanceof ToClient.Located located && located.height() > 0) {
+            // Trimming may have moved on since the head was proved, but a claim beyond it could be waited at for ever.
+            cursor.startAtClaimed(Math.min(located.height(), newest.head().height()));
+            feed.add(cursor);
+        } else {
+            feed.onRefused(cursor, answer);
+        }
+    }
+
+    private boolean isStillNeeded() {
+        return feed.readsFrom(link) && feed.holds(cursor) && !cursor.isLocated();
+    }
+}

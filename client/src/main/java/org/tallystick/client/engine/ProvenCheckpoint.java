@@ -1,0 +1,95 @@
+package org.tallystick.client.engine;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** The newest checkpoint of one partition that any member asked has proved, and whether it extends a saved position. */
+final class ProvenCheckpoint implements Survey.Inquiry {
+    private final Context context;
+    private final int partition;
+    private final @Nullable Position saved;
+    private @Nullable CertifiedCheckpoint newest;
+    private @Nullable Extension extension;
+    private int contradictions;
+
+    ProvenCheckpoint(Context context, int partition, @Nullable Position saved) {
+        this.context = context;
+        this.partition = partition;
+        this.saved = saved;
+    }
+
+    @Override
+public ToNode question(long id) {
+        return new ToNode.CheckpointQuery(id, partition, saved == null ? 0 : saved.batch().height());
+    }
+
+    /** The head at the checkpoint's own batch, or genesis. */
+    ChainHead head() {
+        return newest == null
+                ? ChainHead.genesis(context.roster.exchange(), partition)
+                : ChainHead.at(newest.batch().header());
+    }
+
+    @Override
+    public boolean accept(int member, ToClient answer) throws InvalidProofException {
+        if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
+            return false;
+        }
+        CertifiedCheckpoint proof = reply.proof();
+        if (proof == null) {
+            return true;
+        }
+        InvalidProofException.check(proof.partition() == partition, "the checkpoint is of another partition");
+        context.verifier.verify(proof);
+        if (newest == null || heightOf(proof) > heightOf(newest)) {
+            newest = proof;
+        }
+        InclusionProof path = reply.path();
+        if (saved != null && path != null && (extension == null || heightOf(proof) > heightOf(extension.checkpoint()))) {
+            try {
+                context.verifier.verifyExtends(proof, saved.batch().height(), saved.batch().hash(), path);
+                extension = new Extension(saved, proof, path);
+            } catch (InvalidProofException e) {
+                // Either the path is false or the position is, so this alone convicts nobody.
+                contradictions++;
+            }
+        }
+        return true;
+    }
+
+    private static long heightOf(CertifiedCheckpoint proof) {
+        return proof.batch().header().height();
+    }
+
+    /** Completes with the proof, or fails with the reason why the members' answers hold none. */
+    void conclude(Position position, int answers, CompletableFuture<Extension> result) {
+        long height = position.batch().height();
+        String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
+        if (extension != null) {
+            result.complete(extension);
+        } else if (contradictions > context.maxFaulty()) {
+            result.completeExceptionally(Cursor.diverged(position));
+        } else if (newest != null && newest.checkpoint().start().height() >= height) {
+            result.completeExceptionally(new ClientException(
+                    Failure.POSITION_EXPIRED,
+                    "The batch at " + where + " has passed the topic's retention, so no member can prove it any more."
+                            + " Seeking to the position still works, and reports the gap."));
+        } else if (answers >= context.quorum() && (newest == null || newest.checkpoint().here().height() < height)) {
+            result.completeExceptionally(new ClientException(
+                    Failure.NO_CHECKPOINT_YET, "No checkpoint covers " + where + " yet. One is due within a minute."));
+        } else {
+            result.completeExceptionally(new ClientException(
+                    Failure.UNAVAILABLE, "No member gave a proof for " + where + ". Check their status, then try again."));
+        }
+    }
+}

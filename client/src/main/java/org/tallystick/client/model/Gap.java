@@ -1,0 +1,27 @@
+package org.tallystick.client.model;
+
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+
+/**
+ * Messages that expired before the subscriber read them. It is proven, and reading goes on after it.
+ *
+ * @param fromOffset the first offset missed. After a start by time that is unknown, and this is 0
+ * @param resumeAt the trim point
+ */
+public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof) {
+    public TopicPartition topicPartition() {
+        return resumeAt.topicPartition();
+    }
+
+    /** The first offset that is still kept. */
+    public long toOffset() {
+        return resumeAt.nextOffset();
+    }
+
+    @Override
+    public String toString() {
+        return "Offsets " + fromOffset + " to " + (toOffset() - 1) + " of " + topicPartition()
+                + " passed the topic's retention before they were read, as a certified checkpoint proves. Reading"
+                + " goes on from offset " + toOffset() + ".";
+    }
+}
