@@ -65,7 +65,7 @@ final class SubscribeCommand implements Callable<Integer> {
             } else {
                 subscriber.seek(new TopicPartition(topicName, partition), start).join();
             }
-            if (start instanceof Start.End) {
+            if (start == Start.Landmark.END) {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
             print(subscriber);

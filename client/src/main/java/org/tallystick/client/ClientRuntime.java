@@ -1,11 +1,11 @@
 package org.tallystick.client;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -18,18 +18,23 @@ import org.tallystick.transport.config.ClientProfile;
 public final class ClientRuntime implements AutoCloseable {
     private static final int MAX_HELPERS = 8;
 
-/** They start when large ranges arrive, and end when none do. Each connection bounds what it gives them. */
-private final ThreadPoolExecutor helpers;
+    /** They start when large ranges arrive, and end when none do. Each connection bounds what it gives them. */
+    private final ThreadPoolExecutor helpers;
 
-private final Transport transport;
+    private final Transport transport;
     private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
     public ClientRuntime(int threads) {
         transport = new Transport("tallystick-client", threads);
-int helperCount = Math.max(threads, Math.min(MAX_HELPERS, Runtime.getRuntime().availableProcessors()));
-helpers = new ThreadPoolExecutor(helperCount, helperCount, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
-var thread = new Thread(task, "tallystick-client-verifier"); thread.setDaemon(true); return thread; });
-helpers.allowCoreThreadTimeOut(true);
+        int helperCount =
+                Math.max(threads, Math.min(MAX_HELPERS, Runtime.getRuntime().availableProcessors()));
+        helpers = new ThreadPoolExecutor(
+                helperCount, helperCount, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
+                    var thread = new Thread(task, "tallystick-client-verifier");
+                    thread.setDaemon(true);
+                    return thread;
+                });
+        helpers.allowCoreThreadTimeOut(true);
     }
 
     /** Returns at once. Connections are made when there is work. To override addresses, change the profile's roster. */

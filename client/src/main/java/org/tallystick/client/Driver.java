@@ -1,13 +1,11 @@
 package org.tallystick.client;
 
-import java.util.concurrent.Executor;
-import org.tallystick.ledger.crypto.SignatureCache;
-import org.tallystick.ledger.proof.Verifier;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -15,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -36,12 +36,15 @@ final class Driver {
     private long timerAtMicros = ClientEngine.NEVER;
     private boolean isInTurn;
 
-Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
-SignatureCache signatures = options.signaturesOrNew();
-var verifier = new Verifier(identity.roster(), signatures);
-this.loop = transport.nextLoop();
-var network = new TlsNetwork(transport, loop, identity, receiver -> new FrameReader(this, receiver, helpers, verifier));
-this.engine = new ClientEngine(identity, options.withSignatures(signatures), network, new SplittableRandom(SEEDS.nextLong())); }
+    Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
+        SignatureCache signatures = options.signaturesOrNew();
+        var verifier = new Verifier(identity.roster(), signatures);
+        this.loop = transport.nextLoop();
+        var network = new TlsNetwork(
+                transport, loop, identity, receiver -> new FrameReader(this, receiver, helpers, verifier));
+        this.engine = new ClientEngine(
+                identity, options.withSignatures(signatures), network, new SplittableRandom(SEEDS.nextLong()));
+    }
 
     boolean isOwnThread() {
         return loop.isCurrentThread();

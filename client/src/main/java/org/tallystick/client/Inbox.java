@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.Gap;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Limits;
@@ -27,10 +27,15 @@ final class Inbox {
     private static final int MAX_ERRORS = 64;
 
     /** A message or a gap. */
-record Item(@Nullable Message message, @Nullable Gap gap) {
-TopicPartition topicPartition() { return message != null ? message.topicPartition() : Objects.requireNonNull(gap).topicPartition(); } }
+    record Item(@Nullable Message message, @Nullable Gap gap) {
+        TopicPartition topicPartition() {
+            return message != null
+                    ? message.topicPartition()
+                    : Objects.requireNonNull(gap).topicPartition();
+        }
+    }
 
-private final ReentrantLock lock = new ReentrantLock();
+    private final ReentrantLock lock = new ReentrantLock();
     private final Condition hasNews = lock.newCondition();
     private final Runnable onFullnessChanged;
     private final Deque<Item> items = new ArrayDeque<>();
@@ -111,10 +116,15 @@ private final ReentrantLock lock = new ReentrantLock();
                 throw errors.remove();
             }
             for (Item next; !isPaused && (next = items.peek()) != null && taken.size() < MAX_POLL_MESSAGES; ) {
-if (next.gap != null && !taken.isEmpty()) { break; }
-bytes -= costOf(items.remove());
-if (next.gap != null) { throw new ClientException(next.gap); }
-taken.add(next.message); }
+                if (next.gap != null && !taken.isEmpty()) {
+                    break;
+                }
+                bytes -= costOf(items.remove());
+                if (next.gap != null) {
+                    throw new ClientException(next.gap);
+                }
+                taken.add(next.message);
+            }
         });
         return taken;
     }
@@ -141,16 +151,23 @@ taken.add(next.message); }
         return removed;
     }
 
-    private static int costOf(Item item) { return (item.message == null ? 0 : item.message.record().length) + MESSAGE_OVERHEAD_BYTES;
+    private static int costOf(Item item) {
+        return (item.message == null ? 0 : item.message.record().length) + MESSAGE_OVERHEAD_BYTES;
     }
 
-private void change(Runnable action) {
-lock.lock();
-try { action.run(); } finally {
-boolean wasFull = isFull;
-boolean isFullNow = bytes >= (wasFull ? FULL_BYTES / 2 : FULL_BYTES);
-isFull = isFullNow;
-hasNews.signalAll();
-lock.unlock();
-if (wasFull != isFullNow) { onFullnessChanged.run(); } } }
+    private void change(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            boolean wasFull = isFull;
+            boolean isFullNow = bytes >= (wasFull ? FULL_BYTES / 2 : FULL_BYTES);
+            isFull = isFullNow;
+            hasNews.signalAll();
+            lock.unlock();
+            if (wasFull != isFullNow) {
+                onFullnessChanged.run();
+            }
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.Gap;
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +8,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
@@ -108,17 +108,23 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
- * Waits for messages.
- *
- * @throws ClientException for a {@link Gap}, after which polling goes on, or with the error that stopped a partition.
- *     Either comes after the messages before it
- */
+     * Waits for messages.
+     *
+     * @throws ClientException for a {@link Gap}, after which polling goes on, or with the error that stopped a partition.
+     *     Either comes after the messages before it
+     */
     public List<Message> poll(Duration wait) {
         if (handler != null) {
             throw new IllegalStateException("This subscriber's messages go to its handler");
         }
-        try { List<Message> messages = inbox.poll(client.mayBlock() ? wait : Duration.ZERO); messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter())); return messages; }
-catch (ClientException e) { e.gap().ifPresent(gap -> positions.put(gap.topicPartition(), gap.resumeAt())); throw e; }
+        try {
+            List<Message> messages = inbox.poll(client.mayBlock() ? wait : Duration.ZERO);
+            messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter()));
+            return messages;
+        } catch (ClientException e) {
+            e.gap().ifPresent(gap -> positions.put(gap.topicPartition(), gap.resumeAt()));
+            throw e;
+        }
     }
 
     /** After the last message handed to the application. Empty if there was none, and the start was an offset. */
@@ -169,19 +175,37 @@ catch (ClientException e) { e.gap().ifPresent(gap -> positions.put(gap.topicPart
     }
 
     private final class Receiver implements MessageHandler {
-@Override
-public void onMessage(Message message) { pass(new Inbox.Item(message, null), message.positionAfter(), to -> to.onMessage(message)); }
+        @Override
+        public void onMessage(Message message) {
+            pass(new Inbox.Item(message, null), message.positionAfter(), to -> to.onMessage(message));
+        }
 
-@Override
-public void onGap(Gap gap) { pass(new Inbox.Item(null, gap), gap.resumeAt(), to -> to.onGap(gap)); }
+        @Override
+        public void onGap(Gap gap) {
+            pass(new Inbox.Item(null, gap), gap.resumeAt(), to -> to.onGap(gap));
+        }
 
-private void pass(Inbox.Item item, Position after, Consumer<MessageHandler> call) {
-synchronized (seeking) {
-if (isSeeking(after.topicPartition())) { return; }
-if (handler == null) { inbox.add(item); return; }
-positions.put(after.topicPartition(), after); }
-try { call.accept(handler); } catch (RuntimeException e) {
-LOG.log(System.Logger.Level.ERROR, "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition() + ". Reading goes on.", e); } }
+        private void pass(Inbox.Item item, Position after, Consumer<MessageHandler> call) {
+            synchronized (seeking) {
+                if (isSeeking(after.topicPartition())) {
+                    return;
+                }
+                if (handler == null) {
+                    inbox.add(item);
+                    return;
+                }
+                positions.put(after.topicPartition(), after);
+            }
+            try {
+                call.accept(handler);
+            } catch (RuntimeException e) {
+                LOG.log(
+                        System.Logger.Level.ERROR,
+                        "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition()
+                                + ". Reading goes on.",
+                        e);
+            }
+        }
 
         @Override
         public void onError(ClientException error) {

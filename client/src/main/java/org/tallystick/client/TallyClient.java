@@ -1,8 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.client.model.Extension;
-import org.tallystick.client.model.Position;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -12,9 +9,11 @@ import java.util.function.Supplier;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Extension;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
@@ -22,6 +21,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
 
@@ -87,20 +87,25 @@ public final class TallyClient implements AutoCloseable {
     }
 
     /** A topic that keeps its messages for 30 days. */
-public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) { return createTopic(name, partitionCount, Retention.DEFAULT); }
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
+        return createTopic(name, partitionCount, Retention.DEFAULT);
+    }
 
-/** @throws IllegalArgumentException if the name or the count is not allowed */
-public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
+    /** @throws IllegalArgumentException if the name or the count is not allowed */
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
         CreateTopic command;
         try {
             command = new CreateTopic(name, partitionCount);
         } catch (MalformedException e) {
             throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
         }
-        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount(), retention)); }
+        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount(), retention));
+    }
 
-/** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
-public CompletableFuture<Extension> proveExtension(Position saved) { return call(() -> driver.engine.proveExtension(saved)); }
+    /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
+    public CompletableFuture<Extension> proveExtension(Position saved) {
+        return call(() -> driver.engine.proveExtension(saved));
+    }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
     public CompletableFuture<Topic> topic(String name) {

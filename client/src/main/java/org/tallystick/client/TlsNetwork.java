@@ -1,19 +1,14 @@
 package org.tallystick.client;
 
 import java.util.function.Function;
-import java.nio.ByteBuffer;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.engine.Network;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Peer;
 import org.tallystick.transport.Transport;
-import org.tallystick.transport.TransportException;
 
 /** The engine's connections, as frames over mutual TLS. */
 final class TlsNetwork implements Network {
@@ -49,5 +44,4 @@ final class TlsNetwork implements Network {
             }
         };
     }
-
 }

@@ -1,8 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.client.model.Extension;
-import org.tallystick.client.model.Position;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -10,13 +7,16 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Extension;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -67,20 +67,36 @@ public final class ClientEngine {
     }
 
     /** @throws MalformedException if the name or the count is not allowed */
-    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) { return createTopic(name, partitionCount, Retention.DEFAULT); }
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
+        return createTopic(name, partitionCount, Retention.DEFAULT);
+    }
 
-public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) { return topics.create(new CreateTopic(name, partitionCount, retention)); }
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
+        return topics.create(new CreateTopic(name, partitionCount, retention));
+    }
 
-/** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */
-public CompletableFuture<Extension> proveExtension(Position saved) {
-var result = new CompletableFuture<Extension>();
-int index = saved.topicPartition().partition();
-topics.find(saved.topicPartition().topic(), context.requestDeadline(), topic -> {
-if (index >= topic.partitionCount()) { result.completeExceptionally(Topics.noSuchPartition(topic, index)); return; }
-var newest = new ProvenCheckpoint(context, topic.partitionId(index), saved);
-Survey.run(context, routes.main(topic.group()), newest, answers -> newest.conclude(saved, answers, result));
-}, result::completeExceptionally);
-return result; }
+    /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */
+    public CompletableFuture<Extension> proveExtension(Position saved) {
+        var result = new CompletableFuture<Extension>();
+        int index = saved.topicPartition().partition();
+        topics.find(
+                saved.topicPartition().topic(),
+                context.requestDeadline(),
+                topic -> {
+                    if (index >= topic.partitionCount()) {
+                        result.completeExceptionally(Topics.noSuchPartition(topic, index));
+                        return;
+                    }
+                    var newest = new ProvenCheckpoint(context, topic.partitionId(index), saved);
+                    Survey.run(
+                            context,
+                            routes.main(topic.group()),
+                            newest,
+                            answers -> newest.conclude(saved, answers, result));
+                },
+                result::completeExceptionally);
+        return result;
+    }
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();

@@ -16,14 +16,12 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.crypto.AgreementKey;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
 /** What all the parts of one engine share. */
 final class Context {
-    
 
     final Agenda agenda = new Agenda();
     final Identity identity;
@@ -49,9 +47,7 @@ final class Context {
         this.options = options;
         this.network = network;
         this.random = random;
-        this.verifier = new Verifier(
-                roster,
-                options.signaturesOrNew());
+        this.verifier = new Verifier(roster, options.signaturesOrNew());
         this.home = Objects.checkIndex(
                 Objects.requireNonNullElse(
                         options.home(), identity.credential().app().member()),

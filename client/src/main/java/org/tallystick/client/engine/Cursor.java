@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,7 +22,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
-import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 /** A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it. */
 final class Cursor {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,13 +15,12 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.client.model.Message;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Problem;
-import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -50,7 +48,7 @@ final class Feed implements Traffic {
     private final Agenda.Chore subscribe;
     private final Agenda.Alarm retry;
     private final HeadWatch watch;
-private final Backfill backfill;
+    private final Backfill backfill;
     private @Nullable Link link;
     private long receivedBytes;
     private long freeSinceMicros;
@@ -62,7 +60,7 @@ private final Backfill backfill;
         this.subscribe = context.agenda.chore(this::subscribe);
         this.retry = context.agenda.alarm(this::retry);
         this.watch = new HeadWatch(context, this);
-this.backfill = new Backfill(context, this);
+        this.backfill = new Backfill(context, this);
         route.add(this);
     }
 
@@ -79,31 +77,51 @@ this.backfill = new Backfill(context, this);
         return link != null && link.equals(route.reader()) && !subscriber.isPaused() && freeSinceMicros <= micros;
     }
 
-    boolean readsFrom(Link other) { return other.equals(link); }
+    boolean readsFrom(Link other) {
+        return other.equals(link);
+    }
 
-boolean holds(Cursor cursor) { return cursor.equals(cursors.get(cursor.partition)); }
+    boolean holds(Cursor cursor) {
+        return cursor.equals(cursors.get(cursor.partition));
+    }
 
-boolean isPaused() { return subscriber.isPaused(); }
+    boolean isPaused() {
+        return subscriber.isPaused();
+    }
 
-/** Subscribes after the cursor's height. */
-void add(Cursor cursor) {
+    /** Subscribes after the cursor's height. */
+    void add(Cursor cursor) {
         cursors.put(cursor.partition, cursor);
         unsubscribed.add(cursor);
         subscribe.request();
         watch.start();
     }
 
-void remove(Cursor cursor) {
-if (cursors.remove(cursor.partition, cursor)) { suspend(cursor); backfill.proceed(); } }
+    void remove(Cursor cursor) {
+        if (cursors.remove(cursor.partition, cursor)) {
+            suspend(cursor);
+            backfill.proceed();
+        }
+    }
 
-/** Ends the cursor's subscription, but keeps watching its partition. */
-void suspend(Cursor cursor) {
-if (link != null && cursor.subscriptionId != 0) { link.send(new ToNode.Unsubscribe(List.of(cursor.partition))); }
-forgetSubscription(cursor); }
+    /** Ends the cursor's subscription, but keeps watching its partition. */
+    void suspend(Cursor cursor) {
+        if (link != null && cursor.subscriptionId != 0) {
+            link.send(new ToNode.Unsubscribe(List.of(cursor.partition)));
+        }
+        forgetSubscription(cursor);
+    }
 
-private static void forgetSubscription(Cursor cursor) { cursor.isSubscribed = false; cursor.subscriptionId = 0; }
+    private static void forgetSubscription(Cursor cursor) {
+        cursor.isSubscribed = false;
+        cursor.subscriptionId = 0;
+    }
 
-void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfill.proceed(); }
+    void onResumed() {
+        freeSinceMicros = context.now();
+        subscribe.request();
+        backfill.proceed();
+    }
 
     private void subscribe() {
         route.wake();
@@ -116,7 +134,9 @@ void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfil
         }
         var request = new ArrayList<Cursor>();
         for (Cursor cursor : unsubscribed) {
-            if (holds(cursor) && !cursor.isLocated()) { new Locator(context, reader, cursor).start(); } else if (holds(cursor)) {
+            if (holds(cursor) && !cursor.isLocated()) {
+                new Locator(context, reader, cursor).start();
+            } else if (holds(cursor)) {
                 request.add(cursor);
             }
         }
@@ -131,7 +151,10 @@ void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfil
         link = reader;
         freeSinceMicros = context.now();
         unconfirmed.clear();
-        refused.clear(); backfill.end(0); for (Cursor cursor : cursors.values()) { forgetSubscription(cursor);
+        refused.clear();
+        backfill.end(0);
+        for (Cursor cursor : cursors.values()) {
+            forgetSubscription(cursor);
             cursor.refusals = 0;
             cursor.forgetClaim();
             unsubscribed.add(cursor);
@@ -150,7 +173,8 @@ void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfil
     }
 
     void onRefused(Cursor cursor, ToClient answer) {
-        Problem problem = answer instanceof ToClient.Failed failed ? failed.problem() : Problem.UNAVAILABLE; forgetSubscription(cursor);
+        Problem problem = answer instanceof ToClient.Failed failed ? failed.problem() : Problem.UNAVAILABLE;
+        forgetSubscription(cursor);
         if (problem == Problem.DAMAGED && context.options.homeOnly()) {
             subscriber.stop(
                     cursor,
@@ -194,10 +218,18 @@ void onResumed() { freeSinceMicros = context.now(); subscribe.request(); backfil
         } else if (message instanceof ToClient.Failed failed && from.equals(link)) {
             Cursor cursor = cursors.get(failed.partition());
             if (cursor != null && cursor.subscriptionId != 0 && cursor.subscriptionId == failed.id()) {
-                onRefused(cursor, failed); } } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
-Cursor cursor = cursors.get(trimmed.proof().partition());
-if (cursor != null && cursor.isSubscribed && cursor.subscriptionId == trimmed.id()) {
-forgetSubscription(cursor); skip(cursor, trimmed.proof(), cursor.height()); if (holds(cursor)) { add(cursor); } } }
+                onRefused(cursor, failed);
+            }
+        } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
+            Cursor cursor = cursors.get(trimmed.proof().partition());
+            if (cursor != null && cursor.isSubscribed && cursor.subscriptionId == trimmed.id()) {
+                forgetSubscription(cursor);
+                skip(cursor, trimmed.proof(), cursor.height());
+                if (holds(cursor)) {
+                    add(cursor);
+                }
+            }
+        }
     }
 
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
@@ -211,19 +243,33 @@ forgetSubscription(cursor); skip(cursor, trimmed.proof(), cursor.height()); if (
         if (!from.equals(link) || cursor == null || !cursor.isSubscribed) {
             return;
         }
-try { cursor.verify(range); } catch (ClientException diverged) { subscriber.stop(cursor, diverged); return; }
-take(cursor, range, from.source());
-backfill.consider(from, cursor, range);
-}
+        try {
+            cursor.verify(range);
+        } catch (ClientException diverged) {
+            subscriber.stop(cursor, diverged);
+            return;
+        }
+        take(cursor, range, from.source());
+        backfill.consider(from, cursor, range);
+    }
 
-/** Call only with a range whose certificate has been verified. */
-void take(Cursor cursor, CertifiedRange range, Message.Source source) {
-try { cursor.advance(range.batches(), source, message -> subscriber.enqueue(cursor, message)); receivedBytes += range.sizeBytes(); }
-catch (ClientException diverged) { subscriber.stop(cursor, diverged); } }
+    /** Call only with a range whose certificate has been verified. */
+    void take(Cursor cursor, CertifiedRange range, Message.Source source) {
+        try {
+            cursor.advance(range.batches(), source, message -> subscriber.enqueue(cursor, message));
+            receivedBytes += range.sizeBytes();
+        } catch (ClientException diverged) {
+            subscriber.stop(cursor, diverged);
+        }
+    }
 
-void skip(Cursor cursor, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
-try { cursor.skipTo(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(cursor, gap)); }
-catch (ClientException diverged) { subscriber.stop(cursor, diverged); } }
+    void skip(Cursor cursor, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        try {
+            cursor.skipTo(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(cursor, gap));
+        } catch (ClientException diverged) {
+            subscriber.stop(cursor, diverged);
+        }
+    }
 
     @Override
     public boolean isWaiting() {
@@ -244,7 +290,9 @@ catch (ClientException diverged) { subscriber.stop(cursor, diverged); } }
     }
 
     void close() {
-        cursors.clear(); backfill.end(0); unsubscribed.clear();
+        cursors.clear();
+        backfill.end(0);
+        unsubscribed.clear();
         refused.clear();
         route.remove(this);
     }

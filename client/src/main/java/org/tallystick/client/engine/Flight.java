@@ -1,11 +1,11 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.wire.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
 /** One slice, from being cut until the client has proof of what became of it. Its bytes never change. */
@@ -34,7 +34,7 @@ final class Flight {
     ToClient.@Nullable Logged logged;
 
     /** By reason, one bit for each member that gave it. */
-private int @Nullable [] refusers;
+    private int @Nullable [] refusers;
 
     Flight(Lane lane, SliceHeader header, Records records, List<Pending> messages, boolean maySkip) {
         this.lane = lane;
@@ -68,9 +68,12 @@ private int @Nullable [] refusers;
                         || (other.session() > header.session() && other.nextSequence() <= header.firstSequence()));
     }
 
-/** Returns how many members have given this reason. */
-int countRefusal(int member, Refusal reason) {
-if (refusers == null) { refusers = new int[Refusal.values().length]; }
-refusers[reason.ordinal()] |= 1 << member;
-return Integer.bitCount(refusers[reason.ordinal()]); }
+    /** Returns how many members have given this reason. */
+    int countRefusal(int member, Refusal reason) {
+        if (refusers == null) {
+            refusers = new int[Refusal.values().length];
+        }
+        refusers[reason.ordinal()] |= 1 << member;
+        return Integer.bitCount(refusers[reason.ordinal()]);
+    }
 }

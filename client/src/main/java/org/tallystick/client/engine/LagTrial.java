@@ -1,8 +1,8 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.log.ChainHead;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -20,11 +20,11 @@ final class LagTrial {
     private static final int BUSY_FACTOR = 5;
 
     /** A subscriber this far behind has been away. Members serve it after their live readers, so it also gets longer. */
-private static final long BACKLOG_MILLIS = 10_000;
+    private static final long BACKLOG_MILLIS = 10_000;
 
-private static final int BACKLOG_BATCHES = 16;
+    private static final int BACKLOG_BATCHES = 16;
 
-private record Charge(Cursor cursor, long height, boolean isBacklog, int witness, long atMicros, Progress before) {}
+    private record Charge(Cursor cursor, long height, boolean isBacklog, int witness, long atMicros, Progress before) {}
 
     private record Progress(long height, long timeMillis, long receivedBytes) {}
 
@@ -46,8 +46,10 @@ private record Charge(Cursor cursor, long height, boolean isBacklog, int witness
         return charge != null;
     }
 
-    void begin(Cursor cursor, ChainHead proven, int witness) { if (charge == null && cursor.isLocated() && cursor.height() < proven.height()) {
-boolean isBacklog = proven.height() - cursor.height() > BACKLOG_BATCHES && proven.timeMillis() - cursor.timeMillis() > BACKLOG_MILLIS;
+    void begin(Cursor cursor, ChainHead proven, int witness) {
+        if (charge == null && cursor.isLocated() && cursor.height() < proven.height()) {
+            boolean isBacklog = proven.height() - cursor.height() > BACKLOG_BATCHES
+                    && proven.timeMillis() - cursor.timeMillis() > BACKLOG_MILLIS;
             var before = new Progress(cursor.height(), cursor.timeMillis(), feed.receivedBytes());
             charge = new Charge(cursor, proven.height(), isBacklog, witness, context.now(), before);
             isPinged = false;
@@ -86,7 +88,9 @@ boolean isBacklog = proven.height() - cursor.height() > BACKLOG_BATCHES && prove
         }
         Cursor cursor = heard.cursor;
         long elapsedMicros = context.now() - heard.atMicros;
-        boolean isBusy = heard.isBacklog || cursor.height() > heard.before.height || feed.receivedBytes() - heard.before.receivedBytes > BUSY_BYTES;
+        boolean isBusy = heard.isBacklog
+                || cursor.height() > heard.before.height
+                || feed.receivedBytes() - heard.before.receivedBytes > BUSY_BYTES;
         long leftMicros = BUSY_FACTOR * patience.micros() - elapsedMicros;
         if (isBusy && leftMicros > 0) {
             charge = heard;

@@ -1,24 +1,24 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.proof.SequenceProof;
-import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.wire.Refusal;
-import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
 /**
@@ -85,7 +85,7 @@ final class Lane {
         boolean isResend = isResend(first);
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
-            session = Math.max(session, provenSession + 1);
+            session = session > provenSession ? session : outbox.sessionAbove(provenSession);
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
@@ -125,10 +125,11 @@ final class Lane {
                 || resends.stream().anyMatch(resend -> resend.startsWithin(logged));
     }
 
-/** Takes what a verified proof shows of this publisher ID in the partition. */
-void learn(long loggedSession, long loggedNextSequence) {
-provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
-provenSession = Math.max(provenSession, loggedSession); }
+    /** Takes what a verified proof shows of this publisher ID in the partition. */
+    void learn(long loggedSession, long loggedNextSequence) {
+        provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
+        provenSession = Math.max(provenSession, loggedSession);
+    }
 
     void onLogged(ToClient.Logged logged) {
         SliceHeader header = logged.proof().header();
@@ -147,35 +148,59 @@ provenSession = Math.max(provenSession, loggedSession); }
                 break;
             }
         }
-        acknowledgeInOrder(); }
+        acknowledgeInOrder();
+    }
 
-private void acknowledgeInOrder() {
-for (Flight oldest; (oldest = pipeline.peek()) != null && oldest.logged != null; ) { acknowledge(pipeline.remove(), oldest.logged); } }
+    private void acknowledgeInOrder() {
+        for (Flight oldest; (oldest = pipeline.peek()) != null && oldest.logged != null; ) {
+            acknowledge(pipeline.remove(), oldest.logged);
+        }
+    }
 
-/** The slices up to a trim point are gone. All that is left of them is the last one's session and number. */
-void onExpired(SequenceProof proof) {
-SequenceEntry last = proof.entry();
-learn(last.session(), last.nextSequence());
-resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && expire(resend, proof));
-for (Flight oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
-SliceHeader own = oldest.header;
-boolean isPassed = own.firstSequence() < last.nextSequence();
-if (!isPassed && last.session() <= own.session()) { return; }
-pipeline.remove();
-if (isPassed && last.session() == own.session()) {
-// A session signs one live slice for each number, so the one that was logged is this.
-ownsNumbers = true; nextSequence = Math.max(nextSequence, own.nextSequence()); expire(oldest, proof); continue; }
-if (isPassed && oldest.isPinned()) { expire(oldest, proof); }
-else if (isPassed && last.session() > own.session()) {
-fail(oldest, Outcomes.unknown("Another process has used this publisher ID since, and the log has expired"));
-} else { renumber(oldest); }
-if (ownsNumbers) { fence(last.session(), last.nextSequence(), proof); } } }
+    /** The slices up to a trim point are gone. All that is left of them is the last one's session and number. */
+    void onExpired(SequenceProof proof) {
+        SequenceEntry last = proof.entry();
+        learn(last.session(), last.nextSequence());
+        resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && expire(resend, proof));
+        for (Flight oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
+            SliceHeader own = oldest.header;
+            boolean isPassed = own.firstSequence() < last.nextSequence();
+            if (!isPassed && last.session() <= own.session()) {
+                return;
+            }
+            pipeline.remove();
+            if (isPassed && last.session() == own.session()) {
+                // A session signs one live slice for each number, so the one that was logged is this.
+                ownsNumbers = true;
+                nextSequence = Math.max(nextSequence, own.nextSequence());
+                expire(oldest, proof);
+                continue;
+            }
+            if (isPassed && oldest.isPinned()) {
+                expire(oldest, proof);
+            } else if (isPassed && last.session() > own.session()) {
+                fail(
+                        oldest,
+                        Outcomes.unknown("Another process has used this publisher ID since, and the log has expired"));
+            } else {
+                renumber(oldest);
+            }
+            if (ownsNumbers) {
+                fence(last.session(), last.nextSequence(), proof);
+            }
+        }
+    }
 
-private boolean expire(Flight flight, SequenceProof proof) {
-var error = new ClientException(Failure.RECEIPT_EXPIRED, "The log took " + (flight.isPinned() ? "a" : "this") + " message under its sequence number, and has since trimmed it, so there is no receipt. Nothing was logged twice. Do not send it again.", proof);
-flight.messages.forEach(message -> outcomes.fail(message, error));
-outbox.onLanded(flight, true);
-return true; }
+    private boolean expire(Flight flight, SequenceProof proof) {
+        var error = new ClientException(
+                Failure.RECEIPT_EXPIRED,
+                "The log took " + (flight.isPinned() ? "a" : "this")
+                        + " message under its sequence number, and has since trimmed it, so there is no receipt. Nothing was logged twice. Do not send it again.",
+                proof);
+        flight.messages.forEach(message -> outcomes.fail(message, error));
+        outbox.onLanded(flight, true);
+        return true;
+    }
 
     private void acknowledge(Flight flight, ToClient.Logged logged) {
         ownsNumbers = true;
@@ -215,25 +240,40 @@ return true; }
         if (flight.isPinned() && flight.startsWithin(header)) {
             settlePinned(flight, rival);
         } else {
-renumber(flight); }
-if (ownsNumbers) { fence(header.session(), header.firstSequence(), rival.proof()); } }
+            renumber(flight);
+        }
+        if (ownsNumbers) {
+            fence(header.session(), header.firstSequence(), rival.proof());
+        }
+    }
 
-/** @param rivalFromSequence from this number on, the log is known to belong to the rival's session or a later one */
-private void fence(long rivalSession, long rivalFromSequence, Encodable proof) {
-var fenced = new ClientException(Failure.FENCED, "Another process has taken over this publisher ID, so the message was not published and this publisher has stopped. Give each process that runs at the same time its own instance number.", proof);
-// Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
-abandon(flight -> rivalSession > session && flight.header.firstSequence() >= rivalFromSequence ? fenced : Outcomes.unknown("Another process uses this publisher ID"));
-outbox.onFatal(fenced); }
+    /** @param rivalFromSequence from this number on, the log is known to belong to the rival's session or a later one */
+    private void fence(long rivalSession, long rivalFromSequence, Encodable proof) {
+        var fenced = new ClientException(
+                Failure.FENCED,
+                "Another process has taken over this publisher ID, so the message was not published and this publisher has stopped. Give each process that runs at the same time its own instance number.",
+                proof);
+        // Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
+        abandon(flight -> rivalSession > session && flight.header.firstSequence() >= rivalFromSequence
+                ? fenced
+                : Outcomes.unknown("Another process uses this publisher ID"));
+        outbox.onFatal(fenced);
+    }
 
     /** Puts the messages of a slice that can never be logged back at the front of the queue. */
-private void renumber(Flight flight) {
+    private void renumber(Flight flight) {
         for (int i = flight.messages.size() - 1; i >= 0; i--) {
             Pending message = flight.messages.get(i);
             if (outcomes.isWanted(message)) {
                 message.queue = queue;
                 queue.addFirst(message);
             } else {
-                outcomes.release(message); } } outbox.onLanded(flight, false); outbox.onRenumbered(++renumberings); }
+                outcomes.release(message);
+            }
+        }
+        outbox.onLanded(flight, false);
+        outbox.onRenumbered(++renumberings);
+    }
 
     @Nullable
     Flight flightAt(long firstSequence) {
@@ -248,24 +288,44 @@ private void renumber(Flight flight) {
         resends.forEach(flight -> flight.isSent = false);
     }
 
-/** Whether the log could turn this slice down for good without holding anything in its place. */
-boolean couldBeRefused(Flight flight, Refusal reason) {
-return switch (reason) { case NOT_AUTHENTIC -> true; case SEQUENCE_GAP -> flight.maySkip; case TOO_MANY_PUBLISHERS -> provenNextSequence == 0; default -> false; }; }
+    /** Whether the log could turn this slice down for good without holding anything in its place. */
+    boolean couldBeRefused(Flight flight, Refusal reason) {
+        return switch (reason) {
+            case NOT_AUTHENTIC -> true;
+            case SEQUENCE_GAP -> flight.maySkip;
+            case TOO_MANY_PUBLISHERS -> provenNextSequence == 0;
+            default -> false;
+        };
+    }
 
-/** Gives up a slice that f+1 members refuse, which is alone in the pipeline. */
-void onRefused(Flight flight, Refusal reason) {
-// It is signed, and a liar could keep it until the log would take it. A later session gets there first.
-session++;
-ClientException error = reason == Refusal.SEQUENCE_GAP
-? new ClientException(Failure.SEQUENCE_GAP, "Sequence number " + flight.header.firstSequence() + " skips numbers: the log expects " + provenNextSequence + ". The message was not published. Send the missing ones first.")
-: new ClientException(Failure.TOO_MANY_PUBLISHERS, "The partition has as many publisher IDs as it may, so the message was not published. Publish under an ID that it already knows, or to another partition.");
-abandon(any -> error); }
+    /** Gives up a slice that f+1 members refuse, which is alone in the pipeline. */
+    void onRefused(Flight flight, Refusal reason) {
+        // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
+        session++;
+        ClientException error = reason == Refusal.SEQUENCE_GAP
+                ? new ClientException(
+                        Failure.SEQUENCE_GAP,
+                        "Sequence number " + flight.header.firstSequence() + " skips numbers: the log expects "
+                                + provenNextSequence + ". The message was not published. Send the missing ones first.")
+                : new ClientException(
+                        Failure.TOO_MANY_PUBLISHERS,
+                        "The partition has as many publisher IDs as it may, so the message was not published. Publish under an ID that it already knows, or to another partition.");
+        abandon(any -> error);
+    }
 
-/** Fails every slice that would extend the log. */
-private void abandon(Function<Flight, ClientException> error) {
-for (Flight flight; (flight = pipeline.poll()) != null; ) { if (flight.logged != null) { acknowledge(flight, flight.logged); } else { fail(flight, error.apply(flight)); } } }
+    /** Fails every slice that would extend the log. */
+    private void abandon(Function<Flight, ClientException> error) {
+        for (Flight flight; (flight = pipeline.poll()) != null; ) {
+            if (flight.logged != null) {
+                acknowledge(flight, flight.logged);
+            } else {
+                fail(flight, error.apply(flight));
+            }
+        }
+    }
 
-    void abandonAll(ClientException error) { abandon(any -> error);
+    void abandonAll(ClientException error) {
+        abandon(any -> error);
         resends.forEach(flight -> fail(flight, error));
         resends.clear();
     }

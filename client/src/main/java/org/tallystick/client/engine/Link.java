@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.model.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.client.model.Message;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -66,9 +66,11 @@ final class Link implements Network.Receiver {
         return standing;
     }
 
-    Message.Source source() { return new Message.Source(member, standing != Standing.CURRENT); }
+    Message.Source source() {
+        return new Message.Source(member, standing != Standing.CURRENT);
+    }
 
-boolean isClosed() {
+    boolean isClosed() {
         return isClosed;
     }
 
@@ -145,8 +147,14 @@ boolean isClosed() {
         } else if (message instanceof ToClient.Status status) {
             return status.id();
         } else if (message instanceof ToClient.Pong pong) {
-            return pong.id(); } else if (message instanceof ToClient.Fetched fetched) { return fetched.id(); }
-else if (message instanceof ToClient.Trimmed trimmed) { return trimmed.id(); } else if (message instanceof ToClient.LatestCheckpoint checkpoint) { return checkpoint.id(); }
+            return pong.id();
+        } else if (message instanceof ToClient.Fetched fetched) {
+            return fetched.id();
+        } else if (message instanceof ToClient.Trimmed trimmed) {
+            return trimmed.id();
+        } else if (message instanceof ToClient.LatestCheckpoint checkpoint) {
+            return checkpoint.id();
+        }
         return message instanceof ToClient.Failed failed ? failed.id() : 0;
     }
 

@@ -1,7 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.proof.SequenceProof;
-import org.tallystick.client.model.MemberChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
@@ -22,6 +21,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -206,10 +206,13 @@ final class Outbox implements Traffic {
                 lane.onLogged(logged);
             }
         } else if (message instanceof ToClient.Expired expired) {
-SequenceProof proof = expired.proof();
-Lane lane = lanes.get(proof.trim().partition());
-if (lane != null && proof.entry().publisher().equals(publisher)) { context.verifier.verify(proof); lane.onExpired(proof); }
-} else if (message instanceof ToClient.Refused refused
+            SequenceProof proof = expired.proof();
+            Lane lane = lanes.get(proof.trim().partition());
+            if (lane != null && proof.entry().publisher().equals(publisher)) {
+                context.verifier.verify(proof);
+                lane.onExpired(proof);
+            }
+        } else if (message instanceof ToClient.Refused refused
                 && refused.publisher().equals(publisher)) {
             Lane lane = lanes.get(refused.partition());
             Flight flight = lane == null ? null : lane.flightAt(refused.firstSequence());
@@ -222,9 +225,11 @@ if (lane != null && proof.entry().publisher().equals(publisher)) { context.verif
     /** A refusal is one member's word. It ends a slice only if f+1 give it, and it never renumbers one. */
     private void onRefused(Link from, Flight flight, Refusal reason) {
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
-route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
-outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full"); }
-if (flight.lane.couldBeRefused(flight, reason)) { if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
+            route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
+            outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full");
+        }
+        if (flight.lane.couldBeRefused(flight, reason)) {
+            if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
                 believe(flight, reason);
                 return;
             }
@@ -256,7 +261,8 @@ if (flight.lane.couldBeRefused(flight, reason)) { if (flight.countRefusal(from.m
     private void believe(Flight flight, Refusal reason) {
         heldUntilMicros = Long.MIN_VALUE;
         holdMicros = FIRST_HOLD_MICROS;
-        if (reason != Refusal.NOT_AUTHENTIC) { flight.lane.onRefused(flight, reason);
+        if (reason != Refusal.NOT_AUTHENTIC) {
+            flight.lane.onRefused(flight, reason);
             return;
         }
         var error = new ClientException(
@@ -282,7 +288,10 @@ if (flight.lane.couldBeRefused(flight, reason)) { if (flight.countRefusal(from.m
         }
     }
 
-    void onRenumbered(int times) {
+    /** With a random step, so that two processes that overtake the same one do not end up equal. */
+long sessionAbove(long logged) { return logged + 1 + context.random.nextInt(PublisherEngine.SESSIONS_PER_MILLI); }
+
+void onRenumbered(int times) {
         lateness.onRenumbered(times);
     }
 

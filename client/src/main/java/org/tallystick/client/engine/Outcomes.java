@@ -22,9 +22,9 @@ final class Outcomes {
     private final Set<Pending> untold = new LinkedHashSet<>(2);
 
     /** The likely cause of a timeout, until the next acknowledgement. */
-private @Nullable String suspectedCause;
+    private @Nullable String suspectedCause;
 
-Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
+    Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
         this.context = context;
         this.onReleased = onReleased;
         this.timeoutMicros = deliveryTimeout == null ? 0 : Context.microsOf(deliveryTimeout);
@@ -44,9 +44,12 @@ Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onRele
         return untold.contains(message);
     }
 
-    void blame(String cause) { suspectedCause = cause; }
+    void blame(String cause) {
+        suspectedCause = cause;
+    }
 
-void acknowledge(Pending message, Receipt receipt) { suspectedCause = null;
+    void acknowledge(Pending message, Receipt receipt) {
+        suspectedCause = null;
         release(message);
         if (untold.remove(message)) {
             context.complete(message.receipt, receipt);
@@ -92,7 +95,8 @@ void acknowledge(Pending message, Receipt receipt) { suspectedCause = null;
                 expiry.setIn(leftMicros);
                 return;
             }
-            String when = " within " + timeoutMicros / Agenda.MILLIS + " ms" + (suspectedCause == null ? "" : " (" + suspectedCause + ")");
+            String when = " within " + timeoutMicros / Agenda.MILLIS + " ms"
+                    + (suspectedCause == null ? "" : " (" + suspectedCause + ")");
             if (oldest.queue != null && oldest.queue.remove(oldest)) {
                 fail(
                         oldest,

@@ -29,8 +29,9 @@ final class ProvenCheckpoint implements Survey.Inquiry {
     }
 
     @Override
-public ToNode question(long id) {
-        return new ToNode.CheckpointQuery(id, partition, saved == null ? 0 : saved.batch().height());
+    public ToNode question(long id) {
+        return new ToNode.CheckpointQuery(
+                id, partition, saved == null ? 0 : saved.batch().height());
     }
 
     /** The head at the checkpoint's own batch, or genesis. */
@@ -55,9 +56,12 @@ public ToNode question(long id) {
             newest = proof;
         }
         InclusionProof path = reply.path();
-        if (saved != null && path != null && (extension == null || heightOf(proof) > heightOf(extension.checkpoint()))) {
+        if (saved != null
+                && path != null
+                && (extension == null || heightOf(proof) > heightOf(extension.checkpoint()))) {
             try {
-                context.verifier.verifyExtends(proof, saved.batch().height(), saved.batch().hash(), path);
+                context.verifier.verifyExtends(
+                        proof, saved.batch().height(), saved.batch().hash(), path);
                 extension = new Extension(saved, proof, path);
             } catch (InvalidProofException e) {
                 // Either the path is false or the position is, so this alone convicts nobody.
@@ -84,12 +88,14 @@ public ToNode question(long id) {
                     Failure.POSITION_EXPIRED,
                     "The batch at " + where + " has passed the topic's retention, so no member can prove it any more."
                             + " Seeking to the position still works, and reports the gap."));
-        } else if (answers >= context.quorum() && (newest == null || newest.checkpoint().here().height() < height)) {
+        } else if (answers >= context.quorum()
+                && (newest == null || newest.checkpoint().here().height() < height)) {
             result.completeExceptionally(new ClientException(
                     Failure.NO_CHECKPOINT_YET, "No checkpoint covers " + where + " yet. One is due within a minute."));
         } else {
             result.completeExceptionally(new ClientException(
-                    Failure.UNAVAILABLE, "No member gave a proof for " + where + ". Check their status, then try again."));
+                    Failure.UNAVAILABLE,
+                    "No member gave a proof for " + where + ". Check their status, then try again."));
         }
     }
 }

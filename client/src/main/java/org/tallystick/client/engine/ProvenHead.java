@@ -26,7 +26,7 @@ final class ProvenHead implements Survey.Inquiry {
     }
 
     @Override
-public ToNode question(long id) {
+    public ToNode question(long id) {
         return new ToNode.HeadProofQuery(id, head.partition());
     }
 

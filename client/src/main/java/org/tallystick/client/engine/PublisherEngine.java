@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.proof.SequenceProof;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -27,7 +27,7 @@ import org.tallystick.ledger.wire.ToNode;
 /** One publisher ID's messages. It takes all that it is given: bounding that is up to the caller. */
 public final class PublisherEngine {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
-    private static final int SESSIONS_PER_MILLI = 1 << 16;
+    static final int SESSIONS_PER_MILLI = 1 << 16;
 
     private static final long STICKY_MICROS = Agenda.MILLIS;
     private static final long RESURVEY_MICROS = Agenda.SECONDS;
@@ -197,21 +197,26 @@ public final class PublisherEngine {
         }
     }
 
-private boolean learn(Lane lane, ToClient.Latest latest) throws InvalidProofException {
-SliceProof slice = latest.proof();
-if (slice != null && slice.header().nextSequence() > lane.provenNextSequence()) {
-checkOwn(lane, slice.header().publisher(), slice.header().partition());
-context.verifier.verify(slice);
-lane.learn(slice.header().session(), slice.header().nextSequence()); }
-SequenceProof expired = latest.expired();
-if (expired != null && expired.entry().nextSequence() > lane.provenNextSequence()) {
-checkOwn(lane, expired.entry().publisher(), expired.trim().partition());
-context.verifier.verify(expired);
-lane.learn(expired.entry().session(), expired.entry().nextSequence()); }
-return true; }
+    private boolean learn(Lane lane, ToClient.Latest latest) throws InvalidProofException {
+        SliceProof slice = latest.proof();
+        if (slice != null && slice.header().nextSequence() > lane.provenNextSequence()) {
+            checkOwn(lane, slice.header().publisher(), slice.header().partition());
+            context.verifier.verify(slice);
+            lane.learn(slice.header().session(), slice.header().nextSequence());
+        }
+        SequenceProof expired = latest.expired();
+        if (expired != null && expired.entry().nextSequence() > lane.provenNextSequence()) {
+            checkOwn(lane, expired.entry().publisher(), expired.trim().partition());
+            context.verifier.verify(expired);
+            lane.learn(expired.entry().session(), expired.entry().nextSequence());
+        }
+        return true;
+    }
 
-private void checkOwn(Lane lane, PublisherId publisher, int partition) throws InvalidProofException {
-InvalidProofException.check(publisher.equals(id) && partition == lane.partition, "the proof is for another publisher or partition"); }
+    private void checkOwn(Lane lane, PublisherId publisher, int partition) throws InvalidProofException {
+        InvalidProofException.check(
+                publisher.equals(id) && partition == lane.partition, "the proof is for another publisher or partition");
+    }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
     public CompletableFuture<Void> flush() {

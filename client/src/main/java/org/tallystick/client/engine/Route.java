@@ -21,7 +21,10 @@ import org.tallystick.ledger.wire.ToClient;
  */
 final class Route {
     private record Suspicion(Object accuser, Reason reason, String detail) {
-boolean sparesReaders() { return reason == Reason.SLOW || reason == Reason.DISK_FULL; } }
+        boolean sparesReaders() {
+            return reason == Reason.SLOW || reason == Reason.DISK_FULL;
+        }
+    }
 
     final int group;
     final Reputations reputations;
@@ -93,11 +96,16 @@ boolean sparesReaders() { return reason == Reason.SLOW || reason == Reason.DISK_
     }
 
     /** Every open link whose member answers readers. */
-List<Link> readableLinks() {
-return Arrays.stream(links).filter(link -> link != null && !link.isClosed() && link.standing() != null && link.standing() != Standing.CATCHING_UP).toList();
-}
+    List<Link> readableLinks() {
+        return Arrays.stream(links)
+                .filter(link -> link != null
+                        && !link.isClosed()
+                        && link.standing() != null
+                        && link.standing() != Standing.CATCHING_UP)
+                .toList();
+    }
 
-/** Connects if need be. A side link closes by itself when it is left unused. */
+    /** Connects if need be. A side link closes by itself when it is left unused. */
     Link linkTo(int member) {
         Link link = existingLink(member);
         if (link == null) {
@@ -115,7 +123,8 @@ return Arrays.stream(links).filter(link -> link != null && !link.isClosed() && l
 
     /** Looks for a better member. Returns false if the member is under suspicion already. */
     boolean suspect(Object accuser, Reason reason, String detail) {
-        boolean outweighs = suspicion == null || (suspicion.sparesReaders() && reason != Reason.SLOW && reason != suspicion.reason);
+        boolean outweighs =
+                suspicion == null || (suspicion.sparesReaders() && reason != Reason.SLOW && reason != suspicion.reason);
         if (current == null || !outweighs) {
             return false;
         }

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.model.Gap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
@@ -29,8 +29,12 @@ import org.tallystick.ledger.log.ChainHead;
 public final class SubscriberEngine {
     private static final long RESURVEY_MICROS = Agenda.SECONDS;
 
-/** One of a message, a gap, and the error that follows the partition's last message. */
-private record Item(Cursor cursor, @Nullable Message message, @Nullable Gap gap, @Nullable ClientException error) {}
+    /** One of a message, a gap, and the error that follows the partition's last message. */
+    private record Item(
+            Cursor cursor,
+            @Nullable Message message,
+            @Nullable Gap gap,
+            @Nullable ClientException error) {}
 
     private final Context context;
     private final Routes routes;
@@ -141,7 +145,8 @@ private record Item(Cursor cursor, @Nullable Message message, @Nullable Gap gap,
         var cursor = new Cursor(context, feed, name, partition, start);
         cursors.put(name, cursor);
         var fixed = new CompletableFuture<Void>();
-        if (cursor.needsLandmark()) { findLandmark(cursor, fixed);
+        if (cursor.needsLandmark()) {
+            findLandmark(cursor, fixed);
         } else {
             activate(cursor, fixed);
         }
@@ -154,16 +159,22 @@ private record Item(Cursor cursor, @Nullable Message message, @Nullable Gap gap,
                 : pinned.equals(ChainHead.genesis(context.roster.exchange(), partition));
     }
 
-/** A start that is too early only gives the application some older messages, so any answers will do if few come. */
-private void findLandmark(Cursor cursor, CompletableFuture<Void> fixed) {
-var end = new ProvenHead(context, cursor.partition);
-var checkpoint = new ProvenCheckpoint(context, cursor.partition, null);
-boolean isEnd = cursor.resumeAt == Start.Landmark.END;
-Survey.run(context, cursor.feed.route, isEnd ? end : checkpoint, answers -> {
-if (cursor.isRetired) { fixed.complete(null); } else if (answers > 0) {
-cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head()); activate(cursor, fixed);
-} else { context.agenda.alarm(() -> findLandmark(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS)); } });
-}
+    /** A start that is too early only gives the application some older messages, so any answers will do if few come. */
+    private void findLandmark(Cursor cursor, CompletableFuture<Void> fixed) {
+        var end = new ProvenHead(context, cursor.partition);
+        var checkpoint = new ProvenCheckpoint(context, cursor.partition, null);
+        boolean isEnd = cursor.resumeAt == Start.Landmark.END;
+        Survey.run(context, cursor.feed.route, isEnd ? end : checkpoint, answers -> {
+            if (cursor.isRetired) {
+                fixed.complete(null);
+            } else if (answers > 0) {
+                cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head());
+                activate(cursor, fixed);
+            } else {
+                context.agenda.alarm(() -> findLandmark(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS));
+            }
+        });
+    }
 
     private void activate(Cursor cursor, CompletableFuture<Void> fixed) {
         cursor.isPaused = paused.contains(cursor.name);
@@ -237,9 +248,14 @@ cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head()); activate(cursor,
     }
 
     void enqueue(Cursor cursor, Message message) {
-        backlog.add(new Item(cursor, message, null, null)); drain.request(); }
+        backlog.add(new Item(cursor, message, null, null));
+        drain.request();
+    }
 
-void enqueue(Cursor cursor, Gap gap) { backlog.add(new Item(cursor, null, gap, null)); drain.request(); }
+    void enqueue(Cursor cursor, Gap gap) {
+        backlog.add(new Item(cursor, null, gap, null));
+        drain.request();
+    }
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
     void stop(Cursor cursor, ClientException error) {
@@ -257,7 +273,10 @@ void enqueue(Cursor cursor, Gap gap) { backlog.add(new Item(cursor, null, gap, n
             if (item.message != null) {
                 item.cursor.resumeAt = item.message.positionAfter();
                 handler.onMessage(item.message);
-            } else if (item.gap != null) { item.cursor.resumeAt = item.gap.resumeAt(); handler.onGap(item.gap); } else if (item.error != null && !item.error.equals(lastError)) {
+            } else if (item.gap != null) {
+                item.cursor.resumeAt = item.gap.resumeAt();
+                handler.onGap(item.gap);
+            } else if (item.error != null && !item.error.equals(lastError)) {
                 lastError = item.error;
                 handler.onError(item.error);
             }

@@ -18,9 +18,11 @@ final class Survey {
     }
 
     /** A judge with its own question. */
-interface Inquiry extends Judge { ToNode question(long id); }
+    interface Inquiry extends Judge {
+        ToNode question(long id);
+    }
 
-private final Agenda.Alarm timeout;
+    private final Agenda.Alarm timeout;
     private final IntConsumer whenDone;
     private int answers;
     private int outstanding;
@@ -32,9 +34,11 @@ private final Agenda.Alarm timeout;
     }
 
     /** Waits for a quorum of answers. */
-static void run(Context context, Route route, Inquiry inquiry, IntConsumer whenDone) { run(context, route, inquiry::question, inquiry, context.quorum(), whenDone); }
+    static void run(Context context, Route route, Inquiry inquiry, IntConsumer whenDone) {
+        run(context, route, inquiry::question, inquiry, context.quorum(), whenDone);
+    }
 
-/** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
+    /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
     static void run(
             Context context,
             Route route,

@@ -125,8 +125,9 @@ final class Topics {
                                 "Topic '" + command.name() + "' was not created: no group has room for "
                                         + command.partitionCount() + " more partitions. Ask for fewer."));
                     } else {
-                        boolean isOurs =
-                                topic.createdAtHeight() == height && topic.partitionCount() == command.partitionCount() && topic.retention().equals(command.retention());
+                        boolean isOurs = topic.createdAtHeight() == height
+                                && topic.partitionCount() == command.partitionCount()
+                                && topic.retention().equals(command.retention());
                         result.complete(new TopicCreation(use(topic), !isOurs));
                     }
                 },

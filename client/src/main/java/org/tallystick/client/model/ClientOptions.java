@@ -22,11 +22,13 @@ public record ClientOptions(
             new ClientOptions(null, false, null, Duration.ofSeconds(30), MemberListener.NONE);
 
     /** Members sign one envelope for many partitions, so a hit comes within milliseconds of the miss, or never. */
-private static final int SIGNATURES_REMEMBERED = 256;
+    private static final int SIGNATURES_REMEMBERED = 256;
 
-public SignatureCache signaturesOrNew() { return signatures != null ? signatures : new SignatureCache(SIGNATURES_REMEMBERED); }
+    public SignatureCache signaturesOrNew() {
+        return signatures != null ? signatures : new SignatureCache(SIGNATURES_REMEMBERED);
+    }
 
-public ClientOptions withHome(int member) {
+    public ClientOptions withHome(int member) {
         return new ClientOptions(member, homeOnly, signatures, requestTimeout, listener);
     }
 

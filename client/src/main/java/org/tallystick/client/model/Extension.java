@@ -18,6 +18,7 @@ public record Extension(Position position, CertifiedCheckpoint checkpoint, Inclu
 
     /** Reading from here skips what lies between, without leaving that history. */
     public Position positionAtCheckpoint() {
-        return Position.after(position.topicPartition(), ChainHead.at(checkpoint.batch().header()));
+        return Position.after(
+                position.topicPartition(), ChainHead.at(checkpoint.batch().header()));
     }
 }

@@ -21,10 +21,10 @@ public enum Failure {
     /** f+1 members say that the sequence numbers before this one are not in the log. */
     SEQUENCE_GAP,
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
-RECEIPT_EXPIRED,
-/** f+1 members say that the partition has as many publisher IDs as it may. The message was not published. */
-TOO_MANY_PUBLISHERS,
-/** A later process has taken over this publisher ID. The message was not published. */
+    RECEIPT_EXPIRED,
+    /** f+1 members say that the partition has as many publisher IDs as it may. The message was not published. */
+    TOO_MANY_PUBLISHERS,
+    /** A later process has taken over this publisher ID. The message was not published. */
     FENCED,
     /** The credential is not valid in this exchange. */
     NOT_AUTHENTIC,
@@ -33,11 +33,11 @@ TOO_MANY_PUBLISHERS,
     /** The certified log does not hold the chain hash that a saved position pins. */
     DIVERGED,
     /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
-GAP,
-/** The batch that a position pins has expired, so nothing can be proved about it. */
-POSITION_EXPIRED,
-/** The partition's latest checkpoint is older than the position. */
-NO_CHECKPOINT_YET,
-/** The client, publisher or subscriber was closed first. Nothing was published. */
+    GAP,
+    /** The batch that a position pins has expired, so nothing can be proved about it. */
+    POSITION_EXPIRED,
+    /** The partition's latest checkpoint is older than the position. */
+    NO_CHECKPOINT_YET,
+    /** The client, publisher or subscriber was closed first. Nothing was published. */
     CLOSED
 }

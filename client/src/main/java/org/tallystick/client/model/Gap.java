@@ -5,7 +5,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 /**
  * Messages that expired before the subscriber read them. It is proven, and reading goes on after it.
  *
- * @param fromOffset the first offset missed. After a start by time that is unknown, and this is 0
+ * @param fromOffset the first offset missed. After a start by time it is only a lower bound
  * @param resumeAt the trim point
  */
 public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof) {

@@ -19,8 +19,8 @@ public record MemberChange(int group, int member, String memberName, Reason reas
         /** It says that it cannot serve a partition. */
         CANNOT_SERVE,
         /** It says that its disk is too full to take publishes. */
-DISK_FULL,
-/** It sent something that fails verification. */
+        DISK_FULL,
+        /** It sent something that fails verification. */
         LYING,
         /** Nothing is wrong with it: the home member is well again. */
         RETURNING_HOME

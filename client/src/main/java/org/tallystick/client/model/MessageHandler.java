@@ -5,9 +5,11 @@ public interface MessageHandler {
     void onMessage(Message message);
 
     /** Comes in its place among the partition's messages. Reading goes on after it. */
-default void onGap(Gap gap) { onError(new ClientException(gap)); }
+    default void onGap(Gap gap) {
+        onError(new ClientException(gap));
+    }
 
-/** Unless it is a gap, reading of a partition or topic has stopped, until the application seeks again. */
+    /** Unless it is a gap, reading of a partition or topic has stopped, until the application seeks again. */
     default void onError(ClientException error) {
         System.getLogger(MessageHandler.class.getName()).log(System.Logger.Level.ERROR, error.getMessage());
     }

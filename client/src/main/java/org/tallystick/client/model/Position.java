@@ -23,7 +23,9 @@ public record Position(TopicPartition topicPartition, long nextOffset, ChainHead
     }
 
     /** After the last message up to this head. */
-public static Position after(TopicPartition topicPartition, ChainHead head) { return new Position(topicPartition, head.nextOffset(), head); }
+    public static Position after(TopicPartition topicPartition, ChainHead head) {
+        return new Position(topicPartition, head.nextOffset(), head);
+    }
 
     /** Reads what {@link #encode} wrote. */
     public static Position decode(byte[] bytes) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.model;
 
-
 /** Where a subscriber starts reading a partition. A saved {@link Position} is one too. */
 public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, Position {
     /** An offset that the log has not reached yet is waited for. */
