@@ -289,9 +289,11 @@ final class Outbox implements Traffic {
     }
 
     /** With a random step, so that two processes that overtake the same one do not end up equal. */
-long sessionAbove(long logged) { return logged + 1 + context.random.nextInt(PublisherEngine.SESSIONS_PER_MILLI); }
+    long sessionAbove(long logged) {
+        return logged + 1 + context.random.nextInt(PublisherEngine.SESSIONS_PER_MILLI);
+    }
 
-void onRenumbered(int times) {
+    void onRenumbered(int times) {
         lateness.onRenumbered(times);
     }
 
