@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
         var notary = new Notary(seat, config.keys().signing(), store);
         DiskThread disk =
                 own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
-        Readers readers = own(new Readers(threads.readers(), statistics), Readers::close);
+        Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
         PeerReads peerReads =
                 own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
         var inbound =
@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         var clients = new ClientPort(clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(peers, disk, peerReads, serving);
+        var effects = new NodeEffects(peers, disk, peerReads, readers, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());

@@ -16,6 +16,7 @@ import org.tallystick.transport.config.Section;
  * A node's one configuration file, read and checked. docs/node.md lists the settings.
  *
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
+ * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
  * @param maxClients lowered at start if the limit on open files demands it
  */
 public record NodeConfig(
@@ -25,6 +26,7 @@ public record NodeConfig(
         Address peerListen,
         Address clientListen,
         int maxClients,
+        int catchUpMibPerSecond,
         Threads threads,
         Tuning tuning) {
 
@@ -80,6 +82,7 @@ public record NodeConfig(
                 in.has("peerListen") ? in.address("peerListen") : listed.peerAddress(),
                 in.has("clientListen") ? in.address("clientListen") : listed.clientAddress(),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
+                in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }

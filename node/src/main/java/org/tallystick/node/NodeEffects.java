@@ -16,10 +16,12 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
+import org.tallystick.node.work.Readers;
 import org.tallystick.serving.Serving;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Serving serving) implements Effects {
+record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Readers clientReaders, Serving serving)
+        implements Effects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
     @Override
@@ -45,6 +47,7 @@ record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Servi
     @Override
     public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
         serving.certified(batches, range);
+        clientReaders.onCertified(batches);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.wire.Problem;
 
@@ -25,16 +26,14 @@ final class DiskReads {
             int partition, long height, Function<LogReader, Runnable> work, Consumer<Problem> onFailure, int retries) {}
 
     private final Shard shard;
-    private final LogReader log;
-    private final Consumer<Runnable> readers;
+    private final Consumer<IntSupplier> readers;
     private final int maxRunning;
     private final ArrayDeque<Queue> turns = new ArrayDeque<>();
     private int running;
     private int unfinished;
 
-    DiskReads(Shard shard, Consumer<Runnable> readers, int maxRunning) {
+    DiskReads(Shard shard, Consumer<IntSupplier> readers, int maxRunning) {
         this.shard = shard;
-        this.log = new LogReader(shard.history);
         this.readers = readers;
         this.maxRunning = maxRunning;
     }
@@ -131,7 +130,8 @@ final class DiskReads {
         }
     }
 
-    private void runOnReader(Queue queue, Read read) {
+    private int runOnReader(Queue queue, Read read) {
+        var log = new LogReader(shard.history);
         Runnable outcome = () -> read.onFailure().accept(Problem.UNAVAILABLE);
         try {
             if (log.height(read.partition()) >= read.height()) {
@@ -151,6 +151,7 @@ final class DiskReads {
             Runnable decided = outcome;
             shard.thread.execute(() -> finish(queue, decided));
         }
+        return log.rangeBytes();
     }
 
     private void finish(Queue queue, Runnable outcome) {

@@ -29,9 +29,15 @@ import org.tallystick.ledger.wire.ToNode;
  */
 final class LogReader {
     private final History history;
+    private int rangeBytes;
 
     LogReader(History history) {
         this.history = history;
+    }
+
+    /** The size of the ranges that it has found for subscribers. */
+    int rangeBytes() {
+        return rangeBytes;
     }
 
     long height(int partition) {
@@ -55,6 +61,7 @@ final class LogReader {
         if (range == null) {
             return new Found.Gone(trimCovering(partition, height + 1));
         }
+        rangeBytes += range.bytes().length;
         var delivery = new Delivery(new Reply(prefix, range), range.lastHeight(), range.sizeBytes());
         return new Found.Range(delivery, range.lastHeight() < storedHeight);
     }

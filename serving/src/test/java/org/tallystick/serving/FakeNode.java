@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
@@ -255,8 +256,8 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public void readBacklog(Runnable task) {
-        backlogReads.add(task);
+    public void readBacklog(IntSupplier task) {
+        backlogReads.add(task::getAsInt);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tallystick.node.clients;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
@@ -50,7 +51,7 @@ public final class ServingSupport implements ServingHost {
     }
 
     @Override
-    public void readBacklog(Runnable task) {
+    public void readBacklog(IntSupplier task) {
         readers.readBacklog(task);
     }
 

@@ -1,23 +1,31 @@
 package org.tallystick.node.work;
 
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.ledger.log.Batch;
 
 /** The threads that read old batches for clients, and where every reader reports damage. */
 public final class Readers implements AutoCloseable {
+    private static final long PACE_POLL_NANOS = 1_000_000;
+
     private final ExecutorService forClients;
     private final ExecutorService forBacklogs;
+    private final BacklogPace pace;
     private final Warnings damageWarnings = new Warnings();
     private final LongAdder damagedReads;
 
-    public Readers(int size, Statistics statistics) {
+    public Readers(int size, int catchUpMibPerSecond, Statistics statistics) {
         // A read changes nothing, so one that fails is no reason to stop the node.
         var failures = new Warnings();
         Thread.UncaughtExceptionHandler onFailure =
                 (_, e) -> failures.warn("A read of the log for a client failed.", e);
         forClients = Threads.pool("client-reads", size, onFailure);
         forBacklogs = Threads.pool("backlog-reads", size, onFailure);
+        pace = new BacklogPace(catchUpMibPerSecond, System.nanoTime());
         damagedReads = statistics.counter("disk.damaged-reads");
     }
 
@@ -27,8 +35,22 @@ public final class Readers implements AutoCloseable {
     }
 
     /** For subscribers that are far behind. However many they are, they get these threads and no more. */
-    public void readBacklog(Runnable read) {
-        forBacklogs.execute(read);
+    public void readBacklog(IntSupplier read) {
+        forBacklogs.execute(() -> {
+            while (!forBacklogs.isShutdown() && !pace.mayRead(System.nanoTime())) {
+                LockSupport.parkNanos(PACE_POLL_NANOS);
+            }
+            pace.onRead(read.getAsInt());
+        });
+    }
+
+    /** Live traffic sets the pace of catch-up. Call it only on the replica's thread. */
+    public void onCertified(List<Batch> batches) {
+        int bytes = 0;
+        for (Batch batch : batches) {
+            bytes += batch.sizeBytes();
+        }
+        pace.onLive(batches.size(), bytes);
     }
 
     public void onDamage(DamagedHistoryException damage) {
