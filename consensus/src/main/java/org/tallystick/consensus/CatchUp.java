@@ -37,6 +37,7 @@ final class CatchUp {
     private final List<Source> sources;
     private long lastQueryId;
     private int firstToAsk;
+    private long bytesFetched;
 
     CatchUp(Context context, Partitions partitions, Peers peers, Settlement settlement) {
         this.context = context;
@@ -66,6 +67,7 @@ final class CatchUp {
             Partition partition = partitions.get(range.partition());
             if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {
                 LogStart start = starts.get(partition.id);
+                long heightBefore = partition.certifiedHeight();
                 if (settlement.adopt(partition, range.certificate(), range.batches())) {
                     helped = true;
                 } else if (start != null
@@ -74,6 +76,7 @@ final class CatchUp {
                     settlement.skipTo(partition, start, range);
                     helped = true;
                 }
+                bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
                 // To the back of the line, so that a long partition does not starve the others.
                 Peer.Claim claim = peer.claims.get(partition.id);
                 if (claim != null) {
@@ -105,6 +108,10 @@ final class CatchUp {
             }
         }
         return ahead > context.seat.maxFaulty();
+    }
+
+    long bytesFetched() {
+        return bytesFetched;
     }
 
     /** Counts only heights that more than f peers claim, so that a liar cannot inflate it. */

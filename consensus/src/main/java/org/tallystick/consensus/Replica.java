@@ -262,6 +262,11 @@ public final class Replica {
         return catchUp.batchesBehind();
     }
 
+    /** The size of the ranges that it has taken from peers in catching up, since this start. */
+    public long bytesFetched() {
+        return catchUp.bytesFetched();
+    }
+
     /** The view of each partition, by partition ID. {@link Succession} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();

@@ -94,12 +94,13 @@ final class Trial implements AutoCloseable {
         }
     }
 
-    private Trial(Path folder, int members) throws IOException, InterruptedException {
+    private Trial(Path folder, int members, List<Double> rttMillis) throws IOException, InterruptedException {
         this.folder = folder;
         this.members = members;
         this.recorder = Recorder.create(folder.resolve("history"), "clients");
-        this.exchange = FaultyExchange.start(
-                ExchangePlan.of(folder.resolve("exchange"), members).withJvmOptions(NODE_OPTIONS));
+        this.exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), members)
+                .withRttMillis(rttMillis)
+                .withJvmOptions(NODE_OPTIONS));
         this.operator =
                 runtime.connect(newApp(exchange, 0, "operator"), ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT));
     }
@@ -109,7 +110,12 @@ final class Trial implements AutoCloseable {
     }
 
     static Trial of(Path folder, int members) throws IOException, InterruptedException {
-        return new Trial(folder, members);
+        return new Trial(folder, members, List.of());
+    }
+
+    /** One number for each member: the round trip between two is the mean of theirs. */
+    static Trial spreadOut(Path folder, List<Double> rttMillis) throws IOException, InterruptedException {
+        return new Trial(folder, rttMillis.size(), rttMillis);
     }
 
     static Identity newApp(FaultyExchange exchange, int member, String name) {

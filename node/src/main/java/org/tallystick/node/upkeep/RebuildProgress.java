@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.Inbox;
@@ -18,6 +19,7 @@ public final class RebuildProgress {
     private final Inbox inbox;
     private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile long batchesBehind;
+    private volatile long bytesFetched;
     private int looksWhileBehind;
     private long certifiedAtLastLine;
     private long nanosAtLastLine;
@@ -25,6 +27,7 @@ public final class RebuildProgress {
     public RebuildProgress(Inbox inbox, Statistics statistics) {
         this.inbox = inbox;
         statistics.gauge("rebuild.batches-behind", () -> batchesBehind);
+        statistics.gauge("rebuild.bytes-fetched", () -> bytesFetched);
     }
 
     public void start(Chores chores) {
@@ -36,6 +39,7 @@ public final class RebuildProgress {
             inbox.add(replica -> {
                 isAsking.set(false);
                 batchesBehind = replica.batchesBehind();
+                bytesFetched = replica.bytesFetched();
                 look(replica.status());
             });
         }
@@ -53,7 +57,8 @@ public final class RebuildProgress {
             long now = System.nanoTime();
             if (looksWhileBehind > 1) {
                 LOG.info(
-                        "Rebuilding: {} batches behind, taking {} a second. It does not yet vote in {} of {} partitions.",
+                        "Rebuilding: {} MiB fetched, {} batches behind, taking {} a second. It does not yet vote in {} of {} partitions.",
+                        bytesFetched / Limits.MIB,
                         batchesBehind,
                         Math.round((status.certifiedBatches() - certifiedAtLastLine) * 1e9 / (now - nanosAtLastLine)),
                         status.abstaining(),
