@@ -1,13 +1,17 @@
 package org.tallystick.client.engine;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
@@ -15,15 +19,22 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
@@ -45,6 +56,8 @@ final class CertifiedLog {
     private final List<SigningKey> authorities = new ArrayList<>();
     private final List<PrivateKeys> nodeKeys = new ArrayList<>();
     private final Map<Integer, List<CertifiedRange>> ranges = new TreeMap<>();
+
+    private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
 
     CertifiedLog() {
         var members = new ArrayList<Member>();
@@ -73,7 +86,7 @@ final class CertifiedLog {
 
     List<Slice> slices(int partition) {
         return of(partition).stream()
-                .map(range -> range.first().slices().get(0))
+                .flatMap(range -> range.first().slices().stream())
                 .toList();
     }
 
@@ -84,7 +97,8 @@ final class CertifiedLog {
 
     Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
         return of(partition).stream()
-                .filter(range -> wanted.test(range.first().slices().get(0).header()))
+                .filter(range ->
+                        range.first().slices().stream().map(Slice::header).anyMatch(wanted))
                 .reduce((earlier, later) -> later)
                 .map(range -> ToClient.Logged.of(range, 0, 0));
     }
@@ -101,11 +115,82 @@ final class CertifiedLog {
     /** The batch that would come next, signed by so many members. */
     CertifiedRange certify(Slice slice, long timeMillis, int signers) {
         int partition = slice.header().partition();
-        List<CertifiedRange> earlier = of(partition);
-        ChainHead parent = earlier.isEmpty()
+        return certify(
+                Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, List.of(slice)), signers);
+    }
+
+    ChainHead headAt(int partition, long height) {
+        return height == 0
                 ? ChainHead.genesis(roster.exchange(), partition)
-                : earlier.get(earlier.size() - 1).last().head();
-        Batch batch = Batch.after(parent, 0, 0, timeMillis, 0, List.of(slice));
+                : of(partition).get((int) height - 1).last().head();
+    }
+
+    /** Appends a checkpoint whose trim point is at this height. */
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
+        int height = of(partition).size();
+        var checkpoint = new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight));
+        CertifiedRange range = certify(
+                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
+                roster.group(0).quorum());
+        of(partition).add(range);
+        checkpoints.put(partition, CertifiedCheckpoint.of(range, 0));
+        return range;
+    }
+
+    Optional<CertifiedCheckpoint> latestCheckpoint(int partition) {
+        return Optional.ofNullable(checkpoints.get(partition));
+    }
+
+    long trimHeight(int partition) {
+        return latestCheckpoint(partition)
+                .map(proof -> proof.checkpoint().start().height())
+                .orElse(0L);
+    }
+
+    InclusionProof proveHistory(int partition, long height, long size) {
+        return InclusionProof.of(
+                height - 1,
+                size,
+                (level, index) -> level == 0 ? headAt(partition, index + 1).hash() : null);
+    }
+
+    /** What a node can still show of a logged slice. */
+    ToClient shown(ToClient.Logged logged) {
+        SliceHeader header = logged.proof().header();
+        long trimHeight = trimHeight(header.partition());
+        if (logged.proof().batch().header().height() > trimHeight) {
+            return logged;
+        }
+        Map<PublisherId, SequenceEntry> entries = entriesAt(header.partition(), trimHeight);
+        SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
+        return new ToClient.Expired(new SequenceProof(
+                entry,
+                new SequenceTree(entries.values()).prove(entry),
+                latestCheckpoint(header.partition()).orElseThrow()));
+    }
+
+    private Snapshot snapshotAt(int partition, int height) {
+        var history = new Accumulator();
+        of(partition)
+                .subList(0, height)
+                .forEach(range -> history.append(range.first().hash(), subtree -> {}));
+        var sequences = new SequenceTree(entriesAt(partition, height).values());
+        return new Snapshot(headAt(partition, height), 0, history.root(), sequences.size(), sequences.root());
+    }
+
+    private Map<PublisherId, SequenceEntry> entriesAt(int partition, long height) {
+        var entries = new HashMap<PublisherId, SequenceEntry>();
+        of(partition).stream()
+                .limit(height)
+                .flatMap(range -> range.first().slices().stream())
+                .map(Slice::header)
+                .forEach(header -> entries.put(
+                        header.publisher(),
+                        new SequenceEntry(header.publisher(), header.session(), header.nextSequence())));
+        return entries;
+    }
+
+    private CertifiedRange certify(Batch batch, int signers) {
         var bundle = new Bundle(List.of(Leaf.of(0, batch)));
         var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
         var votes = new ArrayList<SignedVote>();

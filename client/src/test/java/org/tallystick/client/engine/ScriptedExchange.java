@@ -17,6 +17,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.Message;
@@ -75,6 +76,7 @@ final class ScriptedExchange {
         final List<MemberChange> changes = new ArrayList<>();
         final List<Message> messages = new ArrayList<>();
         final List<ClientException> errors = new ArrayList<>();
+        final List<Gap> gaps = new ArrayList<>();
         int member = -1;
         long wakeAtMicros;
 
@@ -118,6 +120,11 @@ final class ScriptedExchange {
         @Override
         public void onMessage(Message message) {
             messages.add(message);
+        }
+
+        @Override
+        public void onGap(Gap gap) {
+            gaps.add(gap);
         }
 
         @Override
@@ -193,6 +200,16 @@ final class ScriptedExchange {
         return follows && isOrdering;
     }
 
+    /** Logs a checkpoint that lets the batches up to this height go. */
+    void checkpoint(int partition, int trimHeight) {
+        CertifiedRange range = log.checkpoint(partition, trimHeight, wallMillis());
+        nodes.forEach(node -> node.onCertified(range));
+    }
+
+    void trimEverything(int partition) {
+        checkpoint(partition, log.of(partition).size());
+    }
+
     List<String> loggedTexts(int partition) {
         return log.slices(partition).stream()
                 .flatMap(slice -> slice.records().toList().stream())
@@ -209,7 +226,7 @@ final class ScriptedExchange {
         events.add(new Event(nowMicros + HOP_MICROS, eventsMade++, task));
     }
 
-    private long wallMillis() {
+    long wallMillis() {
         return 1_800_000_000_000L + nowMicros / Agenda.MILLIS;
     }
 

@@ -9,16 +9,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -41,6 +43,7 @@ final class ScriptedNode {
     boolean isDown;
     boolean isFrozen;
     int connectionsAccepted;
+    int fetches;
 
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
@@ -84,8 +87,9 @@ final class ScriptedNode {
 
     void onCertified(CertifiedRange range) {
         for (Session session : sessions) {
-            if (session.publishers.contains(
-                    range.first().slices().get(0).header().publisher())) {
+            if (range.first().slices().stream()
+                    .anyMatch(
+                            slice -> session.publishers.contains(slice.header().publisher()))) {
                 session.say(ToClient.Logged.of(range, 0, 0));
             }
             session.deliver();
@@ -96,6 +100,7 @@ final class ScriptedNode {
         private final Consumer<Consumer<Network.Receiver>> toClient;
         private final Set<PublisherId> publishers = new HashSet<>();
         private final Map<Integer, Integer> heights = new TreeMap<>();
+        private final Map<Integer, Long> subscriptionIds = new TreeMap<>();
         private long creditBytes;
 
         Session(Consumer<Consumer<Network.Receiver>> toClient) {
@@ -137,6 +142,7 @@ final class ScriptedNode {
             } else if (request instanceof ToNode.Subscribe subscribe) {
                 say(new ToClient.Subscribed(subscribe.id()));
                 subscribe.after().forEach(after -> heights.put(after.partition(), (int) after.height()));
+                subscribe.after().forEach(after -> subscriptionIds.put(after.partition(), subscribe.id()));
             } else if (request instanceof ToNode.Unsubscribe unsubscribe) {
                 unsubscribe.partitions().forEach(heights::remove);
             } else if (request instanceof ToNode.Credit credit) {
@@ -156,16 +162,55 @@ final class ScriptedNode {
                         : CertifiedHeader.of(log.of(query.partition()).get(height - 1), 0);
                 say(new ToClient.HeadProof(query.id(), query.partition(), proof));
             } else if (request instanceof ToNode.Locate query) {
-                long before = log.of(query.partition()).stream()
-                        .filter(range -> range.last().head().nextOffset() <= query.offset())
-                        .count();
-                say(new ToClient.Located(query.id(), query.partition(), before + 1));
+                locate(query.id(), query.partition(), head -> head.nextOffset() <= query.offset());
+            } else if (request instanceof ToNode.LocateTime query) {
+                locate(query.id(), query.partition(), head -> head.timeMillis() < query.timeMillis());
             } else if (request instanceof ToNode.SequenceQuery query) {
-                SliceProof latest = log.lastLogged(
+                ToClient latest = log.lastLogged(
                                 query.partition(), header -> header.publisher().equals(query.publisher()))
-                        .map(ToClient.Logged::proof)
+                        .map(log::shown)
                         .orElse(null);
-                say(new ToClient.Latest(query.id(), query.partition(), latest));
+                say(new ToClient.Latest(
+                        query.id(),
+                        query.partition(),
+                        latest instanceof ToClient.Logged logged ? logged.proof() : null,
+                        latest instanceof ToClient.Expired expired ? expired.proof() : null));
+            } else if (request instanceof ToNode.CheckpointQuery query) {
+                answerCheckpoint(query);
+            } else if (request instanceof ToNode.Fetch fetch) {
+                answerFetch(fetch);
+            }
+        }
+
+        private void locate(long id, int partition, Predicate<ChainHead> isBefore) {
+            long before = log.of(partition).stream()
+                    .filter(range -> isBefore.test(range.last().head()))
+                    .count();
+            say(new ToClient.Located(id, partition, Math.max(before, log.trimHeight(partition)) + 1));
+        }
+
+        private void answerCheckpoint(ToNode.CheckpointQuery query) {
+            CertifiedCheckpoint proof = log.latestCheckpoint(query.partition()).orElse(null);
+            long size = proof == null ? 0 : proof.checkpoint().here().height();
+            boolean isProvable =
+                    query.provenHeight() > log.trimHeight(query.partition()) && query.provenHeight() <= size;
+            say(new ToClient.LatestCheckpoint(
+                    query.id(),
+                    query.partition(),
+                    proof,
+                    isProvable ? log.proveHistory(query.partition(), query.provenHeight(), size) : null));
+        }
+
+        private void answerFetch(ToNode.Fetch fetch) {
+            fetches++;
+            int partition = fetch.partition();
+            if (fetch.afterHeight() < log.trimHeight(partition)) {
+                say(new ToClient.Trimmed(
+                        fetch.id(), log.latestCheckpoint(partition).orElseThrow()));
+            } else {
+                boolean isHeld = fetch.afterHeight() < heightOf(partition);
+                say(new ToClient.Fetched(
+                        fetch.id(), partition, isHeld ? log.of(partition).get((int) fetch.afterHeight()) : null));
             }
         }
 
@@ -185,12 +230,21 @@ final class ScriptedNode {
                     say(ToClient.Refused.of(header, Refusal.SEQUENCE_GAP));
                 }
                 log.lastLogged(header, other -> other.firstSequence() <= header.firstSequence())
+                        .map(log::shown)
                         .ifPresent(this::say);
-                latest.ifPresent(this::say);
+                latest.map(log::shown).ifPresent(this::say);
             }
         }
 
         private void deliver() {
+            for (int partition : List.copyOf(heights.keySet())) {
+                if (heights.getOrDefault(partition, 0) < log.trimHeight(partition)) {
+                    heights.remove(partition);
+                    say(new ToClient.Trimmed(
+                            subscriptionIds.getOrDefault(partition, 0L),
+                            log.latestCheckpoint(partition).orElseThrow()));
+                }
+            }
             heights.replaceAll((partition, from) -> {
                 boolean isFree = partition == Catalog.GOVERNANCE_PARTITION;
                 int height = from;
