@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.storage.StorageException;
+import org.tallystick.transport.Transport;
 import org.tallystick.transport.config.ConfigException;
 
 /** Runs one node until it is told to stop, or can no longer keep its promises. */
@@ -31,6 +32,8 @@ public final class NodeMain {
     /** Makes this process a node. It never returns: SIGTERM ends it cleanly, and a failure ends it at once. */
     public static void run(Path configFile, Function<NodeConfig, Wiring> wiring) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
+        // Alongside recovery, so that a restart is over sooner.
+        Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
             NodeConfig config = NodeConfig.read(configFile);
             Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);

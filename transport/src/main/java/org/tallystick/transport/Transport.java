@@ -75,6 +75,12 @@ public final class Transport implements AutoCloseable {
         contexts.add(tls.clientContext());
     }
 
+    /** Loads the libraries that a first connection needs, which takes a while. Calling it early is optional. */
+    public static void preload() {
+        new Transport("preload", 1).close();
+        TlsKey.certify(out -> {});
+    }
+
     public List<Loop> loops() {
         return Collections.unmodifiableList(loops);
     }

@@ -57,6 +57,10 @@ public record Launch(String mainClass, String classpath, List<String> jvmOptions
                 .filter(option -> !(choosesCollector && choosesCollector(option)))
                 .forEach(command::add);
         command.add("-Xmx" + heapMib(nodesOnMachine) + "m");
+        // Each would also size its compilers, collector and pools for all the cores.
+        int cores = Runtime.getRuntime().availableProcessors();
+        command.add("-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, 2 * cores / nodesOnMachine)));
+        command.add("-XX:CICompilerCount=2");
         command.add("-Djava.io.tmpdir=" + temporaryFolder);
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", classpath, mainClass, configFile.toString()));
