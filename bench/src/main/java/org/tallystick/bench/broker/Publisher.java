@@ -37,6 +37,9 @@ public interface Publisher {
         /** The saved form of the receipt, if it is wanted and the target has one. */
         void receipt(long offset, byte[] chainHash, byte[] saved);
 
+        /** The library has proof that the message was logged, but it has been deleted since, and its offset with it. */
+        void expired(Throwable proof);
+
         /** The library gave up on a message that it had accepted. */
         void failed(Throwable cause);
     }

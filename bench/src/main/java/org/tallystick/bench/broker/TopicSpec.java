@@ -1,4 +1,13 @@
 package org.tallystick.bench.broker;
 
-/** @param firstPartition the runner's number for the topic's partition 0; it numbers all partitions topic by topic */
-public record TopicSpec(String name, int firstPartition, int partitions) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param firstPartition the runner's number for the topic's partition 0; it numbers all partitions topic by topic
+ * @param retentionSeconds how long messages must stay readable, or null for ever
+ */
+public record TopicSpec(
+        String name,
+        int firstPartition,
+        int partitions,
+        @Nullable Double retentionSeconds) {}

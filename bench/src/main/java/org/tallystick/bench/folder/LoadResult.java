@@ -24,12 +24,14 @@ public record LoadResult(
      * @param dropped not accepted by the library within the timeout
      * @param droppedUnoffered of those, the ones that the generator did not even offer in time
      * @param heldForMemory how often the generator held a message back to stay within its own memory
+     * @param expired sends that were answered only after retention had deleted their message
      */
     public record Counts(
             long dropped,
             long droppedUnoffered,
             long heldForMemory,
             long errors,
+            long expired,
             long resent,
             long resendsAcknowledged) {
         public Counts plus(Counts other) {
@@ -38,6 +40,7 @@ public record LoadResult(
                     droppedUnoffered + other.droppedUnoffered,
                     heldForMemory + other.heldForMemory,
                     errors + other.errors,
+                    expired + other.expired,
                     resent + other.resent,
                     resendsAcknowledged + other.resendsAcknowledged);
         }

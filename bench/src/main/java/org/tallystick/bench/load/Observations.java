@@ -31,6 +31,7 @@ final class Observations implements AutoCloseable {
     final LongAdder dropped = new LongAdder();
     final LongAdder droppedUnoffered = new LongAdder();
     final LongAdder heldForMemory = new LongAdder();
+    final LongAdder expired = new LongAdder();
     final LongAdder resent = new LongAdder();
     final LongAdder resendsAcknowledged = new LongAdder();
 
@@ -81,6 +82,7 @@ final class Observations implements AutoCloseable {
                         droppedUnoffered.sum(),
                         heldForMemory.sum(),
                         errors,
+                        expired.sum(),
                         resent.sum(),
                         resendsAcknowledged.sum()),
                 lateness,

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.Publisher;
 import org.tallystick.bench.schedule.Message;
 import org.tallystick.bench.schedule.Payload;
+import org.tallystick.bench.workload.Workload;
 
 /** One message in the library's hands, for the first time or as a resend. It does not keep the payload alive. */
 final class Send implements Publisher.Outcome {
@@ -77,6 +78,18 @@ final class Send implements Publisher.Outcome {
     @Override
     public void receipt(long offset, byte[] chainHash, byte[] saved) {
         driver.seen.history.receipt(recorded, offset, Observations.fingerprint(chainHash), saved);
+    }
+
+    @Override
+    public void expired(Throwable proof) {
+        Double retention = driver.workload.retention();
+        if (retention == null || driver.clock.micros() - message.intendedMicros() < Workload.micros(retention)) {
+            failed(proof);
+            return;
+        }
+        driver.seen.history.abandoned(recorded);
+        driver.seen.expired.increment();
+        driver.answered(message);
     }
 
     @Override

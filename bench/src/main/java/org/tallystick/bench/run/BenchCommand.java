@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "tally bench",
         sortOptions = false,
+        subcommands = BacklogCommand.class,
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
         commandListHeading = "%nThe parts of a run, for several machines (see docs/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")

@@ -25,12 +25,6 @@ final class LocalRun {
     private static final long SETTLE_MICROS = 1_000_000;
 
     private static final Duration STEP_PATIENCE = Duration.ofMinutes(10);
-    private static final List<String> JAVA_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:-UsePerfData",
-            "-Dio.netty.leakDetection.level=disabled");
 
     private interface Condition {
         boolean holds() throws IOException;
@@ -58,7 +52,7 @@ final class LocalRun {
             Parts.prepare(folder, plan);
             started.add(workshop.start(
                     "nodes",
-                    JAVA_OPTIONS,
+                    List.of(),
                     List.of(),
                     "nodes",
                     "--logs",
@@ -169,7 +163,7 @@ final class LocalRun {
 
     /** @param peers how many such processes run at once; together they may take half of the machine's memory */
     private Workshop.Child startClients(String name, int peers, String... arguments) throws IOException {
-        var options = new ArrayList<>(JAVA_OPTIONS);
+        var options = new ArrayList<String>();
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
         options.addAll(Machine.optionsForShareOf(Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / peers)));

@@ -21,6 +21,12 @@ final class Workshop implements AutoCloseable {
             "trap '' INT TERM HUP PIPE; read never; for try in 1 2 3 4 5; do sleep 1; rm -rf \"$1\"; done";
 
     private static final int LOG_LINES_SHOWN = 12;
+    private static final List<String> JAVA_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "-Dio.netty.leakDetection.level=disabled");
 
     record Child(String name, TiedProcess tied, Path log) {
         boolean isAlive() {
@@ -89,6 +95,7 @@ final class Workshop implements AutoCloseable {
         moreJars.forEach(jar -> classpath.append(File.pathSeparator).append(jar));
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JAVA_OPTIONS);
         command.addAll(javaOptions);
         command.addAll(List.of("-cp", classpath.toString(), Main.class.getName()));
         command.addAll(List.of(arguments));

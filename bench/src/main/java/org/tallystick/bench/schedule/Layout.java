@@ -47,7 +47,8 @@ public final class Layout {
     private void addTopic(StreamPlan stream, double share) {
         StreamSpec spec = stream.spec();
         int index = topics.size();
-        var topic = new TopicSpec(topicName(spec.name(), index), partitionCount(), spec.partitions());
+        var topic =
+                new TopicSpec(topicName(spec.name(), index), partitionCount(), spec.partitions(), workload.retention());
         topics.add(topic);
         partitionWeights.put(
                 topic,

@@ -94,7 +94,7 @@ class MergerTest {
                 new LoadResult(
                         Long.MAX_VALUE,
                         105 * SECOND,
-                        new LoadResult.Counts(0, 0, 0, 0, 0, 0),
+                        new LoadResult.Counts(0, 0, 0, 0, 0, 0, 0),
                         Collections.nCopies(100, late.encodeFinite()),
                         Collections.nCopies(105, new LoadResult.Second(2, 0.5, 100)),
                         ends,

@@ -18,6 +18,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
@@ -50,7 +51,7 @@ final class TallystickClients implements Clients {
     public void createTopics() throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
-                    .map(topic -> client.createTopic(topic.name(), topic.partitions()))
+                    .map(topic -> client.createTopic(topic.name(), topic.partitions(), retentionOf(topic)))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = options.topics().get(i);
@@ -64,6 +65,14 @@ final class TallystickClients implements Clients {
         } catch (ExecutionException e) {
             throw new IOException("The topics could not be created: " + e.getCause(), e);
         }
+    }
+
+    private static Retention retentionOf(TopicSpec topic) {
+        Double seconds = topic.retentionSeconds();
+        // Keeping messages longer than asked is allowed, and a topic keeps them for a second at least.
+        return seconds == null
+                ? Retention.FOREVER
+                : new Retention((long) Math.ceil(Math.max(1, seconds) * 1000), Retention.UNLIMITED);
     }
 
     @Override

@@ -6,7 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.Publisher;
 import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 
@@ -39,6 +41,10 @@ final class TallystickPublisher implements Publisher {
         Optional<CompletableFuture<Receipt>> accepted = publisher.trySend(new OutgoingMessage(
                 topic.name(), partition - topic.firstPartition(), sequence, new Content(key, value, List.of(), null)));
         accepted.ifPresent(answer -> answer.whenComplete((receipt, failure) -> {
+            if (failure instanceof ClientException known && known.failure() == Failure.RECEIPT_EXPIRED) {
+                outcome.expired(failure);
+                return;
+            }
             if (failure != null) {
                 outcome.failed(failure);
                 return;

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
@@ -32,6 +33,11 @@ final class TallystickSubscriber implements Subscriber {
                         message.key(),
                         Objects.requireNonNullElse(message.value(), NO_VALUE),
                         message.chainHash().encode()));
+            }
+
+            @Override
+            public void onGap(Gap gap) {
+                listener.gap(partitions.number(gap.topicPartition()), gap.fromOffset(), gap.toOffset());
             }
 
             @Override

@@ -1,0 +1,121 @@
+package org.tallystick.bench.backlog;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.ProcessUsage;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LocalExchange;
+
+/** Writes the backlog, restarts a node on it, and has it read with a cold page cache and then a warm one. */
+public final class BacklogBenchmark {
+    /** Runs a {@link BacklogReader} in a process of its own. */
+    public interface Reader {
+        BacklogReader.Pass read(String name, long messages) throws IOException, InterruptedException;
+    }
+
+    /** @param heapMb after a full collection */
+    public record Footprint(double heapMb, double rssMb, long openFiles) {}
+
+    /** @param restartSeconds from starting the process, with a cold page cache, until it answers */
+    public record Result(
+            long messages,
+            int partitions,
+            double payloadMb,
+            double writeSeconds,
+            double diskMb,
+            double restartSeconds,
+            Footprint nodeAfterRestart,
+            Footprint nodeAfterReads,
+            BacklogReader.Pass cold,
+            BacklogReader.Pass warm,
+            double nodeCpuSecondsWarm,
+            @JsonProperty("sha256_mb_per_second") double sha256MbPerSecond,
+            double diskMbPerSecond) {}
+
+    private static final Pattern HEAP_USED = Pattern.compile("used (\\d+)K");
+
+    private BacklogBenchmark() {}
+
+    public static Result run(Path folder, int partitions, double gigabytes, Reader reader)
+            throws IOException, InterruptedException {
+        long messages = (long) Math.ceil(gigabytes * (1 << 30) / BacklogWriter.MESSAGE_BYTES);
+        ExchangeFolder exchange = Founding.onLoopback(folder, Workload.MEMBERS);
+        Path data = exchange.dataFolder(0);
+        System.err.printf("Writing %,d messages%n", messages);
+        long began = System.nanoTime();
+        BacklogWriter.write(exchange, partitions, messages);
+        double writeSeconds = (System.nanoTime() - began) / 1e9;
+        double diskMb = Machine.diskUsageMb(data);
+        double diskSpeed = Yardsticks.diskMbPerSecond(data);
+        double hashSpeed = Yardsticks.sha256MbPerSecond();
+
+        Yardsticks.evictFromPageCache(data);
+        try (var local = new LocalExchange(
+                exchange, Launch.standard().withJvmOptions(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS")))) {
+            began = System.nanoTime();
+            local.node(0).start();
+            local.await(0, "ready", _ -> true);
+            double restartSeconds = (System.nanoTime() - began) / 1e9;
+            // Alone, a node waits a little for its peers, and then serves what it holds as possibly stale.
+            local.await(0, "willing to serve", status -> status.standing() == Standing.CUT_OFF);
+            long pid = local.node(0).process().orElseThrow().pid();
+            Footprint afterRestart = footprint(pid);
+
+            System.err.println("Reading with a cold page cache");
+            Yardsticks.evictFromPageCache(data);
+            BacklogReader.Pass cold = reader.read("cold", messages);
+            System.err.println("Reading again");
+            double cpuBefore = ProcessUsage.of(pid).orElseThrow().cpuSeconds();
+            BacklogReader.Pass warm = reader.read("warm", messages);
+            double nodeCpu = ProcessUsage.of(pid).orElseThrow().cpuSeconds() - cpuBefore;
+            return new Result(
+                    messages,
+                    partitions,
+                    (double) messages * BacklogWriter.MESSAGE_BYTES / Limits.MIB,
+                    writeSeconds,
+                    diskMb,
+                    restartSeconds,
+                    afterRestart,
+                    footprint(pid),
+                    cold,
+                    warm,
+                    nodeCpu,
+                    hashSpeed,
+                    diskSpeed);
+        }
+    }
+
+    private static Footprint footprint(long pid) throws IOException, InterruptedException {
+        double rssMb = ProcessUsage.of(pid).orElseThrow().rssMb();
+        jcmd(pid, "GC.run");
+        Matcher used = HEAP_USED.matcher(jcmd(pid, "GC.heap_info"));
+        try (Stream<Path> files = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+            return new Footprint(
+                    used.find() ? Long.parseLong(used.group(1)) / 1024.0 : Double.NaN, rssMb, files.count());
+        }
+    }
+
+    private static String jcmd(long pid, String command) throws IOException, InterruptedException {
+        String program = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process jcmd = new ProcessBuilder(program, Long.toString(pid), command)
+                .redirectErrorStream(true)
+                .start();
+        try (var out = jcmd.getInputStream()) {
+            String answer = new String(out.readAllBytes(), StandardCharsets.UTF_8);
+            jcmd.waitFor();
+            return answer;
+        }
+    }
+}

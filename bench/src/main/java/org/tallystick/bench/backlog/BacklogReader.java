@@ -1,0 +1,84 @@
+package org.tallystick.bench.backlog;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.bench.machine.ProcessUsage;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.local.ExchangeFolder;
+
+/** One subscriber with the library's defaults, which reads the whole backlog from member 0. */
+public final class BacklogReader implements MessageHandler {
+    private static final long PATIENCE_SECONDS = 60;
+
+    /** @param mbPerSecond of payload */
+    public record Pass(double seconds, double mbPerSecond, double cpuSeconds, double peakRssMb) {}
+
+    private final long messages;
+    private final AtomicLong received = new AtomicLong();
+    private final CompletableFuture<Long> finishedNanos = new CompletableFuture<>();
+
+    private BacklogReader(long messages) {
+        this.messages = messages;
+    }
+
+    public static Pass read(Path folder, long messages) throws IOException, InterruptedException {
+        var reader = new BacklogReader(messages);
+        try (TallyClient client = TallyClient.connect(
+                ExchangeFolder.open(folder).issue(0, "returning"), ClientOptions.DEFAULT.withOnlyMember(0))) {
+            client.topic(BacklogWriter.TOPIC).join();
+            double cpuBefore = usage().cpuSeconds();
+            long began = System.nanoTime();
+            client.newSubscriber(reader).subscribe(BacklogWriter.TOPIC, Start.beginning());
+            double seconds = (reader.await() - began) / 1e9;
+            return new Pass(
+                    seconds,
+                    messages * BacklogWriter.MESSAGE_BYTES / seconds / Limits.MIB,
+                    usage().cpuSeconds() - cpuBefore,
+                    usage().peakRssMb());
+        }
+    }
+
+    private static ProcessUsage usage() {
+        return ProcessUsage.of(ProcessHandle.current().pid()).orElseThrow();
+    }
+
+    private long await() throws IOException, InterruptedException {
+        for (long before = -1; received.get() > before; ) {
+            before = received.get();
+            try {
+                return finishedNanos.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+            } catch (TimeoutException stillReading) {
+                System.err.printf("%,d of %,d messages%n", received.get(), messages);
+            } catch (ExecutionException e) {
+                throw new IOException("The subscriber failed: " + e.getCause(), e);
+            }
+        }
+        throw new IOException("The subscriber stalled after %,d of %,d messages.".formatted(received.get(), messages));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        byte[] value = message.value();
+        if (value == null || value.length != BacklogWriter.MESSAGE_BYTES) {
+            finishedNanos.completeExceptionally(new IllegalStateException(message + " is not what was written"));
+        } else if (received.incrementAndGet() == messages) {
+            finishedNanos.complete(System.nanoTime());
+        }
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        finishedNanos.completeExceptionally(error);
+    }
+}
