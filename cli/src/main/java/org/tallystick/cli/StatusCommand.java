@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.roster.Address;
@@ -52,9 +53,10 @@ final class StatusCommand implements Callable<Integer> {
                 "PEERS",
                 "PARTITIONS",
                 "LEADS",
-                "NOT VOTING",
                 "LEADER CHANGES",
-                "CLIENTS");
+                "CLIENTS",
+                "DISK FREE",
+                "SCRUB");
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
@@ -74,23 +76,30 @@ final class StatusCommand implements Callable<Integer> {
                     peers + "/" + (roster.members().size() - 1),
                     status.partitions(),
                     node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
-                    status.abstaining(),
                     status.leaderChanges(),
-                    status.counters().getOrDefault("clients.connections", 0L));
+                    status.counters().getOrDefault("clients.connections", 0L),
+                    Upkeep.freeSpace(status),
+                    Upkeep.scrub(status));
         }
         table.print();
+        for (MemberStatus node : nodes) {
+            String name = node.memberName() + (roster.groups().size() > 1 ? " in group " + node.group() : "");
+            Stream.ofNullable(node.status())
+                    .flatMap(status -> Upkeep.remarks(status).stream())
+                    .forEach(remark -> System.out.println(name + " " + remark));
+        }
     }
 
     private static boolean judge(Roster roster, int group, List<MemberStatus> nodes) {
         long current = nodes.stream()
                 .filter(node -> node.group() == group)
                 .map(MemberStatus::status)
-                .filter(status -> status != null && status.standing() == Standing.CURRENT)
+                .filter(status -> status != null && status.standing() == Standing.CURRENT && !Upkeep.isRefusing(status))
                 .count();
         int quorum = roster.group(group).quorum();
         System.err.println((roster.groups().size() > 1 ? "Group " + group + ": " : "") + current + " of "
-                + roster.members().size() + " members are current, and publishing needs " + quorum + "."
-                + (current >= quorum ? "" : " No acknowledged message is lost. Start the missing nodes."));
+                + roster.members().size() + " members are current and have room, and publishing needs " + quorum + "."
+                + (current >= quorum ? "" : " No acknowledged message is lost. See to the other nodes."));
         return current >= quorum;
     }
 }

@@ -7,12 +7,15 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
@@ -26,7 +29,9 @@ final class SubscribeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
 
-    @Option(names = "--from-beginning", description = "Start at the first message. Default: only new ones.")
+    @Option(
+            names = "--from-beginning",
+            description = "Start at the first message that is still kept. Default: only new ones.")
     private boolean fromBeginning;
 
     @Option(names = "--partition", paramLabel = "P", description = "Read only this partition.")
@@ -34,6 +39,18 @@ final class SubscribeCommand implements Callable<Integer> {
 
     @Option(names = "--offset", paramLabel = "N", description = "Start at this offset in each partition read.")
     private @Nullable Long offset;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            converter = Moment.class,
+            description = "Start at this certified time, such as 2027-01-31T09:00:00Z, or this long ago, such as 15m.")
+    private @Nullable Long sinceMillis;
+
+    @Option(
+            names = "--fail-on-gap",
+            description = "Exit 1 if messages expired before they were read. Default: say so on stderr, and go on.")
+    private boolean failOnGap;
 
     @Option(names = "--max", paramLabel = "N", description = "Exit after this many messages.")
     private long max = Long.MAX_VALUE;
@@ -83,8 +100,11 @@ final class SubscribeCommand implements Callable<Integer> {
         if (max < 0 || (offset != null && offset >>> 61 != 0)) {
             throw new CommandException("--max and --offset count from 0.");
         }
-        if (offset != null && fromBeginning) {
-            throw new CommandException("Give either --from-beginning or --offset, not both.");
+        if (Collections.frequency(List.of(fromBeginning, offset != null, sinceMillis != null), true) > 1) {
+            throw new CommandException("Give only one of --from-beginning, --offset and --since.");
+        }
+        if (sinceMillis != null) {
+            return Start.time(sinceMillis);
         }
         if (offset != null) {
             return Start.offset(offset);
@@ -98,7 +118,7 @@ final class SubscribeCommand implements Callable<Integer> {
         boolean isTerminal = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
         long printed = 0;
         while (printed < max) {
-            List<Message> messages = subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);
+            List<Message> messages = poll(subscriber);
             if (messages.isEmpty() && idle != null) {
                 if (max == Long.MAX_VALUE) {
                     return;
@@ -111,6 +131,21 @@ final class SubscribeCommand implements Callable<Integer> {
                 printed++;
             }
             out.flush();
+        }
+    }
+
+    private List<Message> poll(Subscriber subscriber) {
+        while (true) {
+            try {
+                return subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);
+            } catch (ClientException e) {
+                Gap gap = e.gap().orElseThrow(() -> e);
+                if (failOnGap) {
+                    throw new CommandException("A certified checkpoint proves that " + gap.topicPartition()
+                            + " now starts at offset " + gap.toOffset() + ". The messages before it have expired.");
+                }
+                System.err.println("Gap: " + gap);
+            }
         }
     }
 }

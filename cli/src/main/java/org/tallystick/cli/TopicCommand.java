@@ -5,6 +5,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,31 +18,57 @@ final class TopicCommand {
             @Parameters(paramLabel = "NAME", description = "Letters, digits, '.', '_' and '-'.") String name,
             @Option(names = "--partitions", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
                     int partitions,
+            @Option(
+                            names = "--retention",
+                            paramLabel = "AGE",
+                            defaultValue = "30d",
+                            converter = Units.Age.class,
+                            description = "How long messages are kept, such as 12h, or 'unlimited'. Default: 30d.")
+                    long millis,
+            @Option(
+                            names = "--retention-bytes",
+                            paramLabel = "SIZE",
+                            defaultValue = "unlimited",
+                            converter = Units.Size.class,
+                            description =
+                                    "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
+                    long bytes,
             @Mixin ProfileOptions profile) {
-        var request = new CreateTopic(name, partitions);
+        var request = new CreateTopic(name, partitions, new Retention(millis, bytes));
         try (TallyClient client = profile.connect()) {
             TopicCreation creation =
-                    client.createTopic(request.name(), request.partitionCount()).join();
-            String size = Text.count(creation.topic().partitionCount(), "partition");
-            if (creation.topic().partitionCount() != partitions) {
-                throw new CommandException("The topic " + name + " already exists with " + size
+                    client.createTopic(name, partitions, request.retention()).join();
+            Topic topic = creation.topic();
+            String shape =
+                    Text.count(topic.partitionCount(), "partition") + " and retention " + describe(topic.retention());
+            if (topic.partitionCount() != partitions || !topic.retention().equals(request.retention())) {
+                throw new CommandException("The topic " + name + " already exists with " + shape
                         + ", and was left as it is. Use it, or choose another name.");
             }
             System.out.println(
                     creation.alreadyExisted()
-                            ? "The topic " + name + " already exists with " + size + "."
-                            : "Created the topic " + name + " with " + size + ".");
+                            ? "The topic " + name + " already exists with " + shape + "."
+                            : "Created the topic " + name + " with " + shape + ".");
         }
+    }
+
+    private static String describe(Retention retention) {
+        String age = Units.MILLIS.exactly(retention.millis());
+        if (retention.bytes() == Retention.UNLIMITED) {
+            return age;
+        }
+        String size = Units.BYTES.exactly(retention.bytes()) + " per partition";
+        return retention.millis() == Retention.UNLIMITED ? size : age + " or " + size;
     }
 
     @Command(description = "List the topics.")
     void list(@Mixin ProfileOptions profile) {
         try (TallyClient client = profile.connect()) {
             TopicList list = client.listTopics().join();
-            var table = new Table("TOPIC", "PARTITIONS", "PARTITION IDS", "GROUP");
+            var table = new Table("TOPIC", "PARTITIONS", "RETENTION", "PARTITION IDS", "GROUP");
             for (Topic topic : list.topics()) {
                 String ids = topic.firstPartition() + "-" + topic.partitionId(topic.partitionCount() - 1);
-                table.add(topic.name(), topic.partitionCount(), ids, topic.group());
+                table.add(topic.name(), topic.partitionCount(), describe(topic.retention()), ids, topic.group());
             }
             table.print();
             if (list.possiblyStale()) {
