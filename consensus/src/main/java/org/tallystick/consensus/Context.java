@@ -33,7 +33,7 @@ final class Context {
         this.tuning = tuning;
         this.boot = boot;
         this.effects = effects;
-        this.outbox = new Outbox(boot, counter, effects);
+        this.outbox = new Outbox(tuning, boot, counter, effects);
     }
 
     /** False while the disk is too slow or too full. The replica catches up later. */

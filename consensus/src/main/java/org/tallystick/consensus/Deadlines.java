@@ -37,6 +37,10 @@ final class Deadlines {
         }
     }
 
+    boolean isIdle() {
+        return watched.isEmpty();
+    }
+
     void tick() {
         patience.update();
         watched.removeIf(partition -> {
@@ -60,6 +64,7 @@ final class Deadlines {
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
             Backlog backlog = backlogs.next();
             long waited = waited(partition, backlog.since);
+            patience.onWaiting(partition, waited);
             if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
                 continue;
             }

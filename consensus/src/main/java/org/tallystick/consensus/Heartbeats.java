@@ -8,11 +8,15 @@ import org.tallystick.consensus.message.Height;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 final class Heartbeats {
+    private static final int QUIET_BEATS_PER_SILENCE = 5;
+
     private final Context context;
     private final Partitions partitions;
     private final Peers peers;
     private final List<Partition> unannounced = new ArrayList<>();
     private long number;
+    private long sentAt = Context.NEVER;
+    private boolean saidFit;
 
     Heartbeats(Context context, Partitions partitions, Peers peers) {
         this.context = context;
@@ -27,7 +31,17 @@ final class Heartbeats {
         }
     }
 
+    /** With nothing new to say, a few per silence are enough. */
     void send() {
+        boolean isFit = peers.isFit(context.self());
+        boolean hasNews = !unannounced.isEmpty()
+                || isFit != saidFit
+                || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
+        if (!hasNews && context.since(sentAt) < context.tuning.silenceMicros() / QUIET_BEATS_PER_SILENCE) {
+            return;
+        }
+        sentAt = context.now;
+        saidFit = isFit;
         number++;
         List<Height> changed = heightsOf(unannounced);
         unannounced.forEach(partition -> partition.isUnannounced = false);
@@ -37,9 +51,7 @@ final class Heartbeats {
             List<Height> heights = survey == null ? changed : heightsOf(partitions.all());
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
-            context.effects.send(
-                    peer.member,
-                    new Heartbeat(context.boot, number, peers.isFit(context.self()), wantsSurvey, survey, heights));
+            context.effects.send(peer.member, new Heartbeat(context.boot, number, isFit, wantsSurvey, survey, heights));
         }
     }
 

@@ -20,6 +20,10 @@ final class Outbox {
 
     private static final long MAX_UNSYNCED_BYTES = 48L * Limits.MIB;
 
+    /** A lone message takes three flushes in a row. */
+    private static final int BURST = 6;
+
+    private final Pacer pacer;
     private final long boot;
     private final Effects effects;
     private final List<Round> voting = new ArrayList<>();
@@ -30,9 +34,11 @@ final class Outbox {
     private long waitingBytes;
     private long flushingBytes;
     private boolean isFlushing;
+    private long flushStartedAt;
     private long lingerUntil = Long.MAX_VALUE;
 
-    Outbox(long boot, long counter, Effects effects) {
+    Outbox(Tuning tuning, long boot, long counter, Effects effects) {
+        this.pacer = new Pacer(tuning.paceMicros(), BURST);
         this.boot = boot;
         this.counter = counter;
         this.effects = effects;
@@ -71,6 +77,10 @@ final class Outbox {
         return waitingBytes + flushingBytes > MAX_UNSYNCED_BYTES;
     }
 
+    long flushingForMicros(long now) {
+        return isFlushing ? now - flushStartedAt : 0;
+    }
+
     void onFlushed() {
         isFlushing = false;
         flushingBytes = 0;
@@ -87,6 +97,11 @@ final class Outbox {
             return lingerUntil;
         }
         if (hasNews) {
+            // Every envelope costs each peer a signature check and a wake-up, however little is in it.
+            if (now < pacer.nextAt()) {
+                return pacer.nextAt();
+            }
+            pacer.spend(now);
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one.
             raiseCounter(Math.max(counter + 1, wallMillis * 1000));
         }
@@ -97,6 +112,7 @@ final class Outbox {
         flushingBytes = waitingBytes;
         waitingBytes = 0;
         isFlushing = true;
+        flushStartedAt = now;
         lingerUntil = Long.MAX_VALUE;
         effects.flush(flush);
         return Long.MAX_VALUE;

@@ -1,40 +1,83 @@
 package org.tallystick.consensus;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** How long a leader may take. It is measured against what the others achieve, so that a busy exchange blames nobody. */
 final class Patience {
-    private static final int TIMES_TYPICAL = 4;
+    private static final int TIMES_TYPICAL = 2;
     private static final int MAX_TIMES_MINIMUM = 16;
-    private static final int SMOOTHING = 32;
+    /** Lost votes can stall every leader too, and only a view change mends that, so a stall earns less. */
+    private static final int MAX_TIMES_MINIMUM_IN_A_STALL = 4;
+
+    private static final long WINDOW_MICROS = 3_000_000;
+
+    private static final class Leader {
+        /** The longest time from a slice's turn to its certificate, in this window and the one before. */
+        long worst;
+
+        long worstBefore;
+        long certifiedAt = Context.NEVER;
+        /** The longest that any of its slices has been waiting, as of this tick. */
+        long longestWait;
+    }
 
     private final Context context;
-    /** By leader, a moving average of the time from a slice's turn to its certificate. */
-    private final long[] averageMicros;
-
+    private final List<Leader> leaders;
+    private long windowStartedAt = Context.NEVER;
     private long micros;
 
     Patience(Context context) {
         this.context = context;
-        averageMicros = new long[context.seat.size()];
+        leaders = IntStream.range(0, context.seat.size())
+                .mapToObj(_ -> new Leader())
+                .toList();
         micros = context.tuning.minPatienceMicros();
     }
 
-    void observe(Partition partition, long since) {
+    void onCertified(Partition partition, long waitingSince) {
+        Leader leader = leaders.get(partition.leader());
+        leader.certifiedAt = context.now;
         // Capped, so that one outage does not make the replica patient for long after it.
-        long sample = Math.min(context.since(Math.max(since, partition.timers.leaderSince)), 2 * micros);
-        averageMicros[partition.leader()] += (sample - averageMicros[partition.leader()]) / SMOOTHING;
+        long took = Math.min(context.since(Math.max(waitingSince, partition.timers.viewEnteredAt)), micros);
+        leader.worst = Math.max(leader.worst, took);
+    }
+
+    void onWaiting(Partition partition, long waitedMicros) {
+        Leader leader = leaders.get(partition.leader());
+        leader.longestWait = Math.max(leader.longestWait, waitedMicros);
     }
 
     /** Uses the median leader, which f liars cannot raise above an honest one. */
     void update() {
-        long[] sorted = averageMicros.clone();
-        Arrays.sort(sorted);
         long minimum = context.tuning.minPatienceMicros();
-        micros = Math.clamp(TIMES_TYPICAL * sorted[(sorted.length - 1) / 2], minimum, MAX_TIMES_MINIMUM * minimum);
+        long slowness = median(leader -> Math.max(leader.worst, leader.worstBefore));
+        long stall = median(leader -> Math.min(leader.longestWait, context.since(leader.certifiedAt)));
+        stall = Math.max(stall, context.outbox.flushingForMicros(context.now));
+        long wanted = Math.max(
+                TIMES_TYPICAL * slowness, Math.min(TIMES_TYPICAL * stall, MAX_TIMES_MINIMUM_IN_A_STALL * minimum));
+        micros = Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum);
+        boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
+        windowStartedAt = isNewWindow ? context.now : windowStartedAt;
+        for (Leader leader : leaders) {
+            leader.longestWait = 0;
+            leader.worstBefore = isNewWindow ? leader.worst : leader.worstBefore;
+            leader.worst = isNewWindow ? 0 : leader.worst;
+        }
+    }
+
+    private long median(ToLongFunction<Leader> measure) {
+        long[] sorted = leaders.stream().mapToLong(measure).sorted().toArray();
+        return sorted[(sorted.length - 1) / 2];
     }
 
     long microsFor(Partition partition) {
         return Math.max(micros, partition.timers.backOff(context.tuning.minPatienceMicros()));
+    }
+
+    /** When every leader is slow, so are heartbeats. */
+    long silenceMicros() {
+        return Math.max(context.tuning.silenceMicros(), micros);
     }
 }

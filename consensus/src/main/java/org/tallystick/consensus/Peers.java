@@ -10,6 +10,7 @@ final class Peers {
     private static final int STARTUP_SILENCES = 5;
 
     private final Context context;
+    private final Patience patience;
     private final List<Peer> byMember;
     private final List<Peer> others;
     private Standing standing = Standing.CATCHING_UP;
@@ -17,7 +18,8 @@ final class Peers {
     private long currentSince = Context.NEVER;
     private boolean isSelfFit;
 
-    Peers(Context context) {
+    Peers(Context context, Patience patience) {
+        this.patience = patience;
         this.context = context;
         byMember = IntStream.range(0, context.seat.size()).mapToObj(Peer::new).toList();
         others = byMember.stream().filter(peer -> peer.member != context.self()).toList();
@@ -47,7 +49,7 @@ final class Peers {
     }
 
     void onSaidFit(Peer peer, boolean saysFit) {
-        if (!saysFit || context.since(peer.saidFitAt) > context.tuning.silenceMicros()) {
+        if (!saysFit || context.since(peer.saidFitAt) > patience.silenceMicros()) {
             peer.wellSince = context.now;
         }
         peer.saysFit = saysFit;
@@ -61,7 +63,7 @@ final class Peers {
     }
 
     boolean isAlive(int member) {
-        return member == context.self() || context.since(get(member).heardAt) <= context.tuning.silenceMicros();
+        return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
     }
 
     /** When this node has only just got back in touch, the others get the benefit of the doubt. */
@@ -69,7 +71,7 @@ final class Peers {
         if (member == context.self()) {
             return isSelfFit;
         }
-        return context.since(Math.max(get(member).saidFitAt, currentSince)) <= context.tuning.silenceMicros();
+        return context.since(Math.max(get(member).saidFitAt, currentSince)) <= patience.silenceMicros();
     }
 
     boolean hasServedProbation(int member) {

@@ -29,13 +29,14 @@ final class Proposer {
     private final Rounds rounds;
     private final Ordering ordering;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
-    private long proposedAt = Context.NEVER;
+    private final Pacer pacer;
 
     Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering) {
         this.context = context;
         this.partitions = partitions;
         this.rounds = rounds;
         this.ordering = ordering;
+        this.pacer = new Pacer(context.tuning.paceMicros(), 2);
     }
 
     void consider(Partition partition) {
@@ -57,9 +58,7 @@ final class Proposer {
     }
 
     long nextProposalAt() {
-        return ready.isEmpty() || !canPropose()
-                ? Long.MAX_VALUE
-                : Math.max(context.now, proposedAt + context.tuning.paceMicros());
+        return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(context.now, pacer.nextAt());
     }
 
     private boolean hasRecordsToPropose(Partition partition) {
@@ -87,7 +86,7 @@ final class Proposer {
         if (entries.isEmpty()) {
             return;
         }
-        proposedAt = context.now;
+        pacer.spend(context.now);
         var proposal = new Proposal(entries);
         // It need not wait for the sync, since a proposal is no vote. The price: see Partition.mayPropose.
         context.effects.broadcast(proposal);

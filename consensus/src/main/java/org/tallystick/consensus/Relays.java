@@ -14,10 +14,11 @@ final class Relays {
     private final Context context;
     private final List<List<Submission>> waiting;
     private boolean hasWaiting;
-    private long sentAt = Context.NEVER;
+    private final Pacer pacer;
 
     Relays(Context context) {
         this.context = context;
+        pacer = new Pacer(context.tuning.paceMicros(), 2);
         waiting = IntStream.range(0, context.seat.size())
                 .<List<Submission>>mapToObj(_ -> new ArrayList<>())
                 .toList();
@@ -35,7 +36,7 @@ final class Relays {
         if (!hasWaiting) {
             return Long.MAX_VALUE;
         }
-        long dueAt = sentAt + context.tuning.paceMicros();
+        long dueAt = pacer.nextAt();
         if (context.now < dueAt) {
             return dueAt;
         }
@@ -43,7 +44,7 @@ final class Relays {
             sendAll(member, waiting.get(member));
         }
         hasWaiting = false;
-        sentAt = context.now;
+        pacer.spend(context.now);
         return Long.MAX_VALUE;
     }
 

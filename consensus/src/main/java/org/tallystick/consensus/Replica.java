@@ -54,7 +54,7 @@ public final class Replica {
     private final HandBack handBack;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
-    private long nextTickAt = Context.NEVER;
+    private long tickedAt = Context.NEVER;
     private long nextHeartbeatAt = Context.NEVER;
     private long governanceFollowedUp;
 
@@ -62,10 +62,11 @@ public final class Replica {
     public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
         partitions = new Partitions(context, recovered);
-        peers = new Peers(context);
+        var patience = new Patience(context);
+        peers = new Peers(context, patience);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         heartbeats = new Heartbeats(context, partitions, peers);
-        var patience = new Patience(context);
+
         relays = new Relays(context);
         requests = new Requests(context, partitions, patience, relays);
         settlement = new Settlement(context, partitions, requests, heartbeats);
@@ -182,20 +183,24 @@ public final class Replica {
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
         followUpChanges();
-        if (context.now >= nextTickAt) {
+        if (context.now >= nextTickAt()) {
             tick();
             followUpChanges();
         }
         viewStarts.broadcastStarts();
         proposer.proposeIfDue();
         followUpChanges();
-        long next = Math.min(nextTickAt, proposer.nextProposalAt());
+        long next = Math.min(nextTickAt(), proposer.nextProposalAt());
         next = Math.min(next, relays.sendIfDue());
         return Math.min(next, context.outbox.flushIfDue(context.now, context.wallMillis));
     }
 
+    private long nextTickAt() {
+        return deadlines.isIdle() ? nextHeartbeatAt : tickedAt + TICK_MICROS;
+    }
+
     private void tick() {
-        nextTickAt = context.now + TICK_MICROS;
+        tickedAt = context.now;
         boolean isHeartbeatDue = context.now >= nextHeartbeatAt;
         if (isHeartbeatDue) {
             catchUp.step();

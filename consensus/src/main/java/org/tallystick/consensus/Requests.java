@@ -140,7 +140,7 @@ final class Requests {
         if (backlog.byFirstSequence.isEmpty()) {
             partition.backlogs.remove(logged.header().publisher());
         }
-        patience.observe(partition, backlog.since);
+        patience.onCertified(partition, backlog.since);
         backlog.restartTimer(context.now);
     }
 

@@ -3,7 +3,7 @@ package org.tallystick.consensus;
 /**
  * A replica's timers and bounds. None of them bears on safety.
  *
- * @param paceMicros the least time between two proposals, or two relays; after a pause the first goes at once
+ * @param paceMicros under load, the time between two proposals, two relays or two envelopes; a short burst goes at once
  * @param heartbeatMicros the time between heartbeats
  * @param silenceMicros a peer not heard for this long is taken for dead
  * @param minPatienceMicros the least time that a slice may take before it counts as late
@@ -17,5 +17,5 @@ public record Tuning(
         long minPatienceMicros,
         long probationMicros,
         long clockToleranceMillis) {
-    public static final Tuning DEFAULT = new Tuning(1_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000);
+    public static final Tuning DEFAULT = new Tuning(3_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000);
 }

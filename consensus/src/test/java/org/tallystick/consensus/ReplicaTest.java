@@ -23,8 +23,8 @@ class ReplicaTest {
     void partitionsShareTheirSyncsAndIdleOnesCostNone(int members) {
         group = new MemoryGroup(members);
         group.createPartitions(PARTITIONS.size());
-        group.flushes = 0;
-        assertThat(publish(0)).isLessThan(10_000);
+        group.runFor(SECOND);
+        group.flushes = 0; assertThat(publish(0)).isLessThan(10_000);
         group.runFor(SECOND);
         assertThat(group.flushes).isLessThan(15L * members);
         group.flushes = 0;
