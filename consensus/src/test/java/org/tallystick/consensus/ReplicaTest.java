@@ -24,7 +24,8 @@ class ReplicaTest {
         group = new MemoryGroup(members);
         group.createPartitions(PARTITIONS.size());
         group.runFor(SECOND);
-        group.flushes = 0; assertThat(publish(0)).isLessThan(10_000);
+        group.flushes = 0;
+        assertThat(publish(0)).isLessThan(10_000);
         group.runFor(SECOND);
         assertThat(group.flushes).isLessThan(15L * members);
         group.flushes = 0;
