@@ -48,3 +48,22 @@ Two processes with one publisher ID fence each other, and people will run two `t
 that hand out small instance numbers would keep the nodes' sequence tables small, but fail once the profile is copied to a
 second machine. So each run takes a random instance. The cost is one sequence entry per run and partition, which nodes may
 never forget. Scripts that run very often should pass `--instance`.
+
+## Returning subscribers
+
+Catch-up could hurt live traffic in three ways, and each has its own answer.
+
+- **Queueing.** A resend's answer or a short read must not wait behind hundreds of large ones. Reads more than 32 batches
+  from the head have their own queue and threads, where connections take turns one range at a time.
+- **Processors and disk.** While a node certifies more than 500 batches a second, catch-up gets 32 MiB a second plus twice
+  the live byte rate (`BacklogPace`). A fixed rate was rejected on paper: four copies of the peak's 250 MB/s, spread over
+  seven nodes, grow by 143 MB/s at each, so a gentle fixed rate never reaches the head. The formula has the same flaw if
+  subscribers who are all behind together want more than twice the node's live rate, plus the base; the base is a setting.
+  **These constants are not measured.** One attempt to compare paced with unpaced was void: other work kept the machine
+  at a load of about 100, and the exchange was overloaded before any subscriber returned.
+- **Memory.** Nothing is read for a client whose link is full. Stored ranges are passed on as bytes, undecoded.
+
+Two mistakes were found by others' tests and review. The first bound on unread bytes counted only what was sent to a link
+that was *already* full, so thousands of connections could each park one 16 MiB range uncounted; now the frame that fills a
+link counts too, against one budget per node. And an answer read from the disk while the node was cut off could go out after
+it had announced a better standing, which breaks P7; now a change of standing starts such a query again.
