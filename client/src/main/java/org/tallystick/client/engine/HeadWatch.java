@@ -28,11 +28,13 @@ final class HeadWatch {
 
     private static final class Witness {
         final Link link;
+        final LagTrial trial;
         boolean isBusy;
         long askedAtMicros;
 
-        Witness(Link link) {
+        Witness(Link link, LagTrial trial) {
             this.link = link;
+            this.trial = trial;
         }
     }
 
@@ -40,7 +42,7 @@ final class HeadWatch {
     private final Feed feed;
     private final Route route;
     private final Agenda.Alarm round;
-    private final LagTrial trial;
+    private final Patience patience;
     private final List<Witness> witnesses = new ArrayList<>();
     private long recruitAtMicros = Long.MIN_VALUE;
     private long recruitPauseMicros = RECRUIT_MICROS;
@@ -51,7 +53,7 @@ final class HeadWatch {
         this.feed = feed;
         this.route = feed.route;
         this.round = context.agenda.alarm(this::onRound);
-        this.trial = new LagTrial(context, feed);
+        this.patience = new Patience(context.agenda, LagTrial.PATIENCE_MICROS);
     }
 
     void start() {
@@ -116,7 +118,7 @@ final class HeadWatch {
             boolean isTaken = existing != null
                     && (route.uses(existing) || witnesses.stream().anyMatch(other -> other.link.equals(existing)));
             if (witnesses.size() < context.maxFaulty() && !isTaken && !route.reputations.isLiar(member)) {
-                witnesses.add(new Witness(route.linkTo(member)));
+                witnesses.add(new Witness(route.linkTo(member), new LagTrial(context, feed, member, patience)));
             }
         }
     }
@@ -150,7 +152,7 @@ final class HeadWatch {
 
     /** One proof per witness and round, so false claims cost the client little and cannot crowd out true ones. */
     private void askForProof(Witness witness, List<PartitionHeight> claims) {
-        if (claims.isEmpty() || trial.isRunning()) {
+        if (claims.isEmpty() || witness.trial.isRunning()) {
             witness.isBusy = false;
             return;
         }
@@ -160,7 +162,7 @@ final class HeadWatch {
             witness.isBusy = false;
             Cursor cursor = feed.cursors().get(partition);
             if (answer != null && cursor != null && newest.accept(witness.link.member, answer)) {
-                trial.begin(cursor, newest.head(), witness.link.member);
+                witness.trial.begin(cursor, newest.head());
             }
         });
     }

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.log.ChainHead;
@@ -9,73 +12,94 @@ import org.tallystick.ledger.wire.ToNode;
 /**
  * Gives the member in use time to deliver a batch that another member has proved. The time runs from the proof, not from
  * the claim, or a liar could claim a batch before it exists. A member that is working through a backlog passes as long
- * as it gains on the log.
+ * as it gains on the log. Each witness has its own trial, so that a lying one cannot keep the court busy.
  */
 final class LagTrial {
-    private static final long PATIENCE_MICROS = 600 * Agenda.MILLIS;
+    static final long PATIENCE_MICROS = 600 * Agenda.MILLIS;
 
-    /** A member that sends this much meanwhile is busy with a backlog, and gets so many times the patience. */
+    /** A member that sends this much meanwhile is busy, and gets so many times the patience. */
     private static final int BUSY_BYTES = 256 * Limits.KIB;
 
     private static final int BUSY_FACTOR = 5;
 
-    /** A subscriber this far behind has been away. Members serve it after their live readers, so it also gets longer. */
+    /** A subscriber this far behind has been away. It waits its turn among all such readers, behind the live ones. */
     private static final long BACKLOG_MILLIS = 10_000;
 
     private static final int BACKLOG_BATCHES = 16;
+    private static final int BACKLOG_FACTOR = 25;
 
-    private record Charge(Cursor cursor, long height, boolean isBacklog, int witness, long atMicros, Progress before) {}
-
-    private record Progress(long height, long timeMillis, long receivedBytes) {}
+    /** @param startMillis the log time that each partition being judged had reached */
+    private record Charge(
+            Cursor cursor,
+            long provenHeight,
+            boolean isBacklog,
+            long atMicros,
+            long startHeight,
+            long startBytes,
+            Map<Cursor, Long> startMillis) {}
 
     private final Context context;
     private final Feed feed;
+    private final int witness;
     private final Patience patience;
     private final Agenda.Alarm hearing;
     private @Nullable Charge charge;
+    private long pingsSent;
     private boolean isPinged;
 
-    LagTrial(Context context, Feed feed) {
+    LagTrial(Context context, Feed feed, int witness, Patience patience) {
         this.context = context;
         this.feed = feed;
-        this.patience = new Patience(context.agenda, PATIENCE_MICROS);
+        this.witness = witness;
+        this.patience = patience;
         this.hearing = context.agenda.alarm(this::onHearing);
     }
 
     boolean isRunning() {
-        return charge != null;
+        return charge != null && stands(charge);
     }
 
-    void begin(Cursor cursor, ChainHead proven, int witness) {
-        if (charge == null && cursor.isLocated() && cursor.height() < proven.height()) {
-            boolean isBacklog = proven.height() - cursor.height() > BACKLOG_BATCHES
-                    && proven.timeMillis() - cursor.timeMillis() > BACKLOG_MILLIS;
-            var before = new Progress(cursor.height(), cursor.timeMillis(), feed.receivedBytes());
-            charge = new Charge(cursor, proven.height(), isBacklog, witness, context.now(), before);
-            isPinged = false;
-            hearing.setIn(patience.micros());
+    void begin(Cursor cursor, ChainHead proven) {
+        if (isRunning() || !cursor.isLocated() || cursor.height() >= proven.height()) {
+            return;
         }
+        long oldMillis = proven.timeMillis() - BACKLOG_MILLIS;
+        boolean isBacklog = proven.height() - cursor.height() > BACKLOG_BATCHES && cursor.timeMillis() < oldMillis;
+        // The partitions of a backlog take turns, so progress in any of them counts.
+        var startMillis = new LinkedHashMap<Cursor, Long>();
+        for (Cursor judged : isBacklog ? feed.cursors().values() : List.of(cursor)) {
+            if (!isBacklog || judged.timeMillis() < oldMillis) {
+                startMillis.put(judged, judged.timeMillis());
+            }
+        }
+        charge = new Charge(
+                cursor, proven.height(), isBacklog, context.now(), cursor.height(), feed.receivedBytes(), startMillis);
+        isPinged = false;
+        hearing.cancel();
+        hearing.setIn(patience.micros());
     }
 
     /** A pong comes after all that the member had sent, so a client that is slow to read does not blame the member. */
     private void onHearing() {
-        Charge heard = charge;
         Link link = feed.route.reader();
-        if (heard == null || link == null || isPinged || !stands(heard)) {
+        if (link == null || isPinged || !isRunning()) {
             decide();
             return;
         }
         isPinged = true;
+        long ping = ++pingsSent;
         hearing.setIn(BUSY_FACTOR * patience.micros());
         link.ask(ToNode.Ping::new, answer -> {
-            if (heard.equals(charge) && isPinged) {
+            if (ping == pingsSent && isPinged) {
                 decide();
             }
         });
     }
 
     private boolean stands(Charge heard) {
-        return heard.cursor.isActive() && heard.cursor.height() < heard.height && feed.hasBeenFreeSince(heard.atMicros);
+        return feed.holds(heard.cursor)
+                && heard.cursor.height() < heard.provenHeight
+                && feed.hasBeenFreeSince(heard.atMicros);
     }
 
     private void decide() {
@@ -86,23 +110,34 @@ final class LagTrial {
         if (heard == null || !stands(heard)) {
             return;
         }
-        Cursor cursor = heard.cursor;
         long elapsedMicros = context.now() - heard.atMicros;
-        boolean isBusy = heard.isBacklog
-                || cursor.height() > heard.before.height
-                || feed.receivedBytes() - heard.before.receivedBytes > BUSY_BYTES;
-        long leftMicros = BUSY_FACTOR * patience.micros() - elapsedMicros;
-        if (isBusy && leftMicros > 0) {
+        long leftMicros = factorFor(heard) * patience.micros() - elapsedMicros;
+        if (leftMicros > 0) {
             charge = heard;
             hearing.setIn(leftMicros);
-        } else if ((cursor.timeMillis() - heard.before.timeMillis) * Agenda.MILLIS <= elapsedMicros
+        } else if (gainedMillis(heard) <= elapsedMicros / Agenda.MILLIS
                 && feed.route.suspect(feed, Reason.STALE, describe(heard))) {
             patience.ranOut();
         }
     }
 
+    private int factorFor(Charge heard) {
+        if (heard.isBacklog) {
+            return BACKLOG_FACTOR;
+        }
+        boolean isBusy =
+                heard.cursor.height() > heard.startHeight || feed.receivedBytes() - heard.startBytes > BUSY_BYTES;
+        return isBusy ? BUSY_FACTOR : 1;
+    }
+
+    private static long gainedMillis(Charge heard) {
+        return heard.startMillis.entrySet().stream()
+                .mapToLong(start -> start.getKey().timeMillis() - start.getValue())
+                .sum();
+    }
+
     private String describe(Charge heard) {
-        return context.roster.memberName(heard.witness) + " proved that " + heard.cursor.name + " has reached height "
-                + heard.height + ", but it has delivered only up to height " + heard.cursor.height();
+        return context.roster.memberName(witness) + " proved that " + heard.cursor.name + " has reached height "
+                + heard.provenHeight + ", but it has delivered only up to height " + heard.cursor.height();
     }
 }

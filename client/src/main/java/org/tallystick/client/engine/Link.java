@@ -36,6 +36,8 @@ final class Link implements Network.Receiver {
     /** Ranges delivered since the credit ran out. */
     int overdrafts;
 
+    int changesOfStanding;
+
     private final Context context;
     private final Route route;
     private final Network.Connection connection;
@@ -114,6 +116,9 @@ final class Link implements Network.Receiver {
         heardAtMicros = context.now();
         try {
             if (message instanceof ToClient.StandingIs news) {
+                if (standing != null && standing != news.standing()) {
+                    changesOfStanding++;
+                }
                 standing = news.standing();
                 unsent.forEach(this::send);
                 unsent.clear();

@@ -26,6 +26,9 @@ final class Route {
         }
     }
 
+    /** Each change restarts the clocks that judge a member, so a liar must not have an endless supply. An outage takes 3. */
+    private static final int CHANGES_OF_STANDING_TOLERATED = 8;
+
     final int group;
     final Reputations reputations;
 
@@ -207,6 +210,9 @@ final class Route {
         if (uses(link)) {
             context.agenda.later(() -> context.options.listener().onUsing(group, link.member, standing));
             announce.request();
+            if (link.changesOfStanding > CHANGES_OF_STANDING_TOLERATED && !context.options.homeOnly()) {
+                suspect(this, Reason.CANNOT_SERVE, "its standing keeps changing");
+            }
             wake();
         } else {
             search.onAnswer(link);

@@ -104,6 +104,66 @@ class ChangingMemberTest {
     }
 
     @Test
+    void aCensorCannotRestartTheClockForEver() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.home().answersInstead = slice -> new ToClient.Pong(0);
+        // It is current again before any other member can have answered.
+        exchange.nodes.forEach(node -> node.handshakeHops = 4);
+        var censored = publisher.send(text("second"));
+        for (int i = 0; i < 10 && !censored.isDone(); i++) {
+            exchange.runFor(1_000);
+            exchange.home().becomes(Standing.CUT_OFF);
+            exchange.afterOneHop(() -> exchange.home().becomes(Standing.CURRENT));
+        }
+
+        assertThat(censored).isCompleted();
+        assertThat(app.reasons()).containsExactly("0 CANNOT_SERVE");
+    }
+
+    @Test
+    void aLyingWitnessCannotKeepAnHonestOneFromBeingHeard() {
+        startTailing();
+        ScriptedNode accomplice = exchange.nodes.stream()
+                .skip(1)
+                .filter(node -> !node.sessions.isEmpty())
+                .findFirst()
+                .orElseThrow();
+        accomplice.hidesNewBatchesOf(FIRST_ID);
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        // The home stays a little behind in the other partition, so that the accomplice always has something true to
+        // prove.
+        exchange.home().hidesNewBatchesOf(SECOND_ID);
+        exchange.write(FIRST_ID, "hidden");
+        for (int i = 0; i < 100 && !app.texts().contains("hidden"); i++) {
+            exchange.home().hidesTheLast(SECOND_ID, 5);
+            exchange.write(SECOND_ID, "other");
+            exchange.runFor(100);
+        }
+
+        assertThat(app.texts()).contains("hidden");
+    }
+
+    @Test
+    void aReturningSubscriberWaitsItsTurnButNotForEver() {
+        for (int i = 0; i < 40; i++) {
+            exchange.write(FIRST_ID, "old");
+            exchange.write(SECOND_ID, "old");
+            exchange.runFor(10_000);
+        }
+        exchange.home().hidesTheLast(FIRST_ID, 39);
+        exchange.home().hidesTheLast(SECOND_ID, 39);
+        startTailing();
+        for (int left = 37; left > 20; left -= 2) {
+            exchange.home().hidesTheLast(SECOND_ID, left);
+            exchange.runFor(5_000);
+        }
+        assertThat(app.changes).isEmpty();
+
+        assertThat(exchange.runUntil(() -> app.messages.size() == 80)).isLessThan(35_000);
+        assertThat(app.reasons()).containsExactly("0 STALE");
+    }
+
+    @Test
     void aProvenLiarIsNotGoneBackTo() {
         startTailing();
         exchange.home()

@@ -44,6 +44,7 @@ final class ScriptedNode {
     boolean isFrozen;
     int connectionsAccepted;
     int fetches;
+    int handshakeHops;
 
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
@@ -69,6 +70,10 @@ final class ScriptedNode {
         pretendedHeights.put(partition, log.of(partition).size());
     }
 
+    void hidesTheLast(int partition, int batches) {
+        pretendedHeights.put(partition, Math.max(0, log.of(partition).size() - batches));
+    }
+
     private int heightOf(int partition) {
         return pretendedHeights.getOrDefault(partition, log.of(partition).size());
     }
@@ -80,9 +85,17 @@ final class ScriptedNode {
         } else {
             connectionsAccepted++;
             sessions.add(session);
-            session.say(new ToClient.StandingIs(standing));
+            greet(session, handshakeHops);
         }
         return session;
+    }
+
+    private void greet(Session session, int hopsLeft) {
+        if (hopsLeft == 0) {
+            session.say(new ToClient.StandingIs(standing));
+        } else {
+            exchange.afterOneHop(() -> greet(session, hopsLeft - 1));
+        }
     }
 
     void onCertified(CertifiedRange range) {
