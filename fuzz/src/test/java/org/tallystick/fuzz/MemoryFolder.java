@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -165,12 +164,6 @@ final class MemoryFolder implements Disk, KeyValueStore {
     public void syncFolder() {}
 
     @Override
-    public @Nullable Entry floor(byte[] key) {
-        var found = index.floorEntry(key);
-        return found == null ? null : new Entry(found.getKey(), found.getValue());
-    }
-
-    @Override
     public void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
         for (var entry : index.tailMap(from).entrySet()) {
             if (!visitor.test(entry.getKey(), entry.getValue())) {
@@ -181,7 +174,7 @@ final class MemoryFolder implements Disk, KeyValueStore {
 
     @Override
     public void write(List<Entry> entries) {
-        entries.forEach(entry -> index.put(entry.key(), entry.value()));
+        entries.forEach(entry -> index.compute(entry.key(), (_, _) -> entry.value()));
     }
 
     @Override

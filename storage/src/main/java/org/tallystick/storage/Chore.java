@@ -4,41 +4,35 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Work that falls due as the journal grows. The executor should do it; past a limit, the appending thread does. */
+/** Work that falls due as some count of bytes grows. The executor should do it; past a limit, the appending thread does. */
 final class Chore {
     private final Work work;
-    private final long dueBytes;
-    private final long limitBytes;
+    private final LongSupplier totalBytes;
     private final Executor executor;
-    private final AtomicLong writtenBytes = new AtomicLong();
     private final AtomicLong doneBytes = new AtomicLong();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile @Nullable Exception failure;
 
-    /** It covers all that was written before it started, and may be called from two threads at once. */
+    /** It covers all that was counted before it started, and may be called from two threads at once. */
     interface Work {
         void run() throws IOException;
     }
 
-    Chore(Work work, long dueBytes, long limitBytes, Executor executor) {
+    Chore(Work work, LongSupplier totalBytes, Executor executor) {
         this.work = work;
-        this.dueBytes = dueBytes;
-        this.limitBytes = limitBytes;
+        this.totalBytes = totalBytes;
         this.executor = executor;
     }
 
     /** Throws if the work has failed, here or in the background. */
-    void onWritten(int bytes) throws IOException {
-        long behind = writtenBytes.addAndGet(bytes) - doneBytes.get();
-        if (behind >= limitBytes) {
+    void keepUp(long dueBytes, long limitBytes) throws IOException {
+        if (behindBytes() >= limitBytes) {
             run();
-        } else if (behind >= dueBytes && isScheduled.compareAndSet(false, true)) {
-            executor.execute(() -> {
-                run();
-                isScheduled.set(false);
-            });
+        } else if (behindBytes() >= dueBytes) {
+            schedule();
         }
         Exception failed = failure;
         if (failed != null) {
@@ -46,15 +40,29 @@ final class Chore {
         }
     }
 
+    void schedule() {
+        if (isScheduled.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                run();
+                isScheduled.set(false);
+            });
+        }
+    }
+
+    private long behindBytes() {
+        return totalBytes.getAsLong() - doneBytes.get();
+    }
+
     private void run() {
+        if (failure != null) {
+            return;
+        }
         try {
-            long covered = writtenBytes.get();
+            long covered = totalBytes.getAsLong();
             work.run();
             doneBytes.accumulateAndGet(covered, Math::max);
         } catch (IOException | RuntimeException e) {
-            if (failure == null) {
-                failure = e;
-            }
+            failure = e;
         }
     }
 }

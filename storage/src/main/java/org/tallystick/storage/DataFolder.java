@@ -52,12 +52,12 @@ public final class DataFolder {
     /** One thread for each chore, which has at most one task waiting. They end when idle, so nothing need stop them. */
     private static Executor backgroundThreads() {
         var threads = new ThreadPoolExecutor(
-                2,
-                2,
+                3,
+                3,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("index-", 0).factory());
+                Thread.ofPlatform().daemon().name("store-", 0).factory());
         threads.allowCoreThreadTimeOut(true);
         return threads;
     }

@@ -5,60 +5,93 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
-import org.tallystick.storage.index.Index;
-import org.tallystick.storage.index.IndexedHistory;
+import org.tallystick.storage.history.Blocks;
+import org.tallystick.storage.history.Proofs;
+import org.tallystick.storage.history.Ranges;
+import org.tallystick.storage.history.Repairs;
+import org.tallystick.storage.history.Scrub;
+import org.tallystick.storage.history.Searches;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.JournalWriter;
 import org.tallystick.storage.journal.Stamp;
+import org.tallystick.storage.state.Memory;
 
 /**
  * A node's journal and history. One thread appends; any number read. A read sees every append that has returned.
  *
- * <p>Hosts need not drive anything. Indexing and checkpoints go to the executor, which may run them at once, late or
- * never: when they fall too far behind, the appending thread does them itself.
+ * <p>Moving the journal into the archive, and freeing space, go to the executor. It may run them at once, late or never:
+ * when they fall too far behind, the appending thread does them itself. A host only has to call {@link #diskSpace} and
+ * {@link #scrub} now and then, and to answer {@link #damage} with {@link #repair}.
  */
 public final class Store implements Journal, History, AutoCloseable {
     /** Enough to be worth waking a thread, and little enough that a reader who applies it is not held up. */
-    private static final int INDEXING_DUE_BYTES = 128 * Limits.KIB;
+    private static final int APPLYING_DUE_BYTES = 128 * Limits.KIB;
 
-    private static final int INDEXING_LIMIT_BYTES = 32 * Limits.MIB;
+    private static final int APPLYING_LIMIT_BYTES = 32 * Limits.MIB;
 
     private final Disk disk;
-    private final KeyValueStore keyValues;
+    private final KeyValueStore index;
+    private final StoreOptions options;
+    private final Consumer<String> notes;
     private final JournalWriter writer;
-    private final Index index;
-    private final IndexedHistory history;
-    private final Chore indexing;
+    private final Memory memory;
+    private final Archive archive;
+    private final Ranges ranges;
+    private final Searches searches;
+    private final Proofs proofs;
+    private final Scrub scrub;
+    private final Repairs repairs;
+    private final Chore.Work checkpoint;
+    private final Chore applying;
     private final Chore checkpointing;
+    private final Chore reclaiming;
+    private final AtomicLong journalBytes;
     private @Nullable RecoveredState recovered;
     private @Nullable StorageException failure;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
-    private Store(
-            Disk disk, KeyValueStore keyValues, Recovery.Outcome outcome, StoreOptions options, Executor background) {
+    private Store(Disk disk, KeyValueStore index, Recovery.Outcome outcome, StoreOptions options, Executor background, Consumer<String> notes) {
         this.disk = disk;
-        this.keyValues = keyValues;
+        this.index = index;
+        this.options = options;
+        this.notes = notes;
         writer = outcome.writer();
-        index = outcome.index();
-        recovered = outcome.state();
-        history = new IndexedHistory(disk, index);
-        indexing = new Chore(index::catchUp, INDEXING_DUE_BYTES, INDEXING_LIMIT_BYTES, background);
-        checkpointing =
-                new Chore(index::checkpoint, options.checkpointBytes(), 2L * options.checkpointBytes(), background);
+        memory = outcome.memory();
+        archive = outcome.archive();
+        recovered = memory.recovered();
+        var blocks = new Blocks(memory, archive);
+        ranges = new Ranges(blocks);
+        searches = new Searches(blocks);
+        proofs = new Proofs(blocks);
+        scrub = new Scrub(blocks);
+        repairs = new Repairs(blocks);
+        journalBytes = new AtomicLong(outcome.unsavedBytes());
+        checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
+        applying = new Chore(memory::catchUp, journalBytes::get, background);
+        checkpointing = new Chore(checkpoint, journalBytes::get, background);
+        reclaiming = new Chore(this::reclaim, memory::trimmedBytes, background);
     }
 
     /**
@@ -68,17 +101,11 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param notes takes what an operator should know, such as damage found
      * @throws StorageException if the folder is another node's or version's, or cannot be written
      */
-    public static Store open(
-            Disk disk,
-            KeyValueStore index,
-            Seat seat,
-            StoreOptions options,
-            Executor background,
-            RandomGenerator random,
-            Consumer<String> notes) {
+    public static Store open(Disk disk, KeyValueStore index, Seat seat, StoreOptions options, Executor background,
+            RandomGenerator random, Consumer<String> notes) {
         try {
-            var recovery = new Recovery(disk, index, Stamp.claim(disk, seat, random), options, notes);
-            return new Store(disk, index, recovery.run(), options, background);
+            var recovery = new Recovery(disk, Stamp.claim(disk, seat, random), options, notes);
+            return new Store(disk, index, recovery.run(seat.roster(), index), options, background, notes);
         } catch (IOException | MalformedException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
         }
@@ -91,12 +118,7 @@ public final class Store implements Journal, History, AutoCloseable {
         return state;
     }
 
-    /** Where a certified batch lies. */
-    public Optional<BatchLocation> locate(int partition, long height) {
-        return history.locate(partition, height);
-    }
-
-    /** The records must not change afterwards, as they are indexed later. */
+    /** The records must not change afterwards, as they are applied later. */
     @Override
     public synchronized void appendAndSync(List<JournalRecord> records) {
         if (failure != null) {
@@ -110,55 +132,141 @@ public final class Store implements Journal, History, AutoCloseable {
             return;
         }
         try {
-            Frame frame = writer.append(records);
-            index.add(frame);
-            indexing.onWritten(frame.header().frameBytes());
-            checkpointing.onWritten(frame.header().frameBytes());
+            Frame frame = writer.append(records, memory.lastSavedFrame());
+            memory.add(frame);
+            journalBytes.addAndGet(frame.header().frameBytes());
+            applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
+            checkpointing.keepUp(options.checkpointBytes(), 2L * options.checkpointBytes());
+            reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
         } catch (IOException e) {
             failure = StorageException.cannotUse(disk.describe(""), e);
             throw failure;
         }
     }
 
+    /** Call it about once a second. It also has the executor free space, which nothing else would on an idle node. */
+    public DiskSpace diskSpace() {
+        reclaiming.schedule();
+        long free = freeBytes();
+        return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : free < 2 * options.reserveBytes() ? DiskSpace.LOW : DiskSpace.ENOUGH;
+    }
+
+    public long freeBytes() {
+        try {
+            return disk.freeBytes();
+        } catch (IOException e) {
+            throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+
+    /** Reads about this much more of the log, going on from last time, also across a restart. It adds to {@link #damage}. */
+    public ScrubProgress scrub(int maxBytes) {
+        try {
+            return scrub.step(maxBytes, notes);
+        } catch (IOException e) {
+            throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+
+    /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
+    public List<Height> damage() {
+        return repairs.damage();
+    }
+
+    /**
+     * Stores a good copy of damaged batches. Returns false if they are not damaged, or cannot be placed yet.
+     *
+     * @param range which the caller has verified
+     * @param start the verified trim point that came with it, if any
+     */
+    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+        try {
+            return repairs.repair(range, start);
+        } catch (IOException e) {
+            throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+
+    /** Where a certified batch lies now. Empty if it is trimmed, or for the moment only in memory and the state file. */
+    public Optional<BatchLocation> locate(int partition, long height) {
+        return ranges.locate(partition, height);
+    }
+
     @Override
     public long height(int partition) {
-        return history.height(partition);
+        return memory.bounds(partition).head().height();
+    }
+
+    @Override
+    public long startHeight(int partition) {
+        return memory.bounds(partition).start().height();
     }
 
     @Override
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
-        return history.read(partition, afterHeight, softLimitBytes);
+        return ranges.read(partition, afterHeight, softLimitBytes);
+    }
+
+    @Override
+    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return ranges.readEncoded(partition, afterHeight, untilHeight, softLimitBytes);
+    }
+
+    @Override
+    public Optional<CertifiedCheckpoint> checkpoint(int partition) {
+        return proofs.checkpoint(partition);
+    }
+
+    @Override
+    public Optional<LogStart> logStart(int partition) {
+        return proofs.logStart(partition);
+    }
+
+    @Override
+    public Optional<InclusionProof> proveHistory(int partition, long height, long size) {
+        return proofs.proveHistory(partition, height, size);
+    }
+
+    @Override
+    public Optional<Long> heightOfTime(int partition, long timeMillis) {
+        return searches.heightOfTime(partition, timeMillis);
     }
 
     @Override
     public Optional<Long> heightOfOffset(int partition, long offset) {
-        return history.heightOfOffset(partition, offset);
+        return searches.heightOfOffset(partition, offset);
     }
 
     @Override
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
-        return history.heightOfSequence(partition, publisher, sequence);
+        return searches.heightOfSequence(partition, publisher, sequence);
     }
 
     @Override
     public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
-        return history.heightOfLatest(partition, publisher);
+        return searches.heightOfLatest(partition, publisher);
     }
 
-    /** Takes a checkpoint and closes the disk and the index. To simulate a crash, just drop the store. */
+    /** Empties the journal into the archive, and closes the disk and the index. To simulate a crash, just drop the store. */
     @Override
     public synchronized void close() {
         if (isClosed) {
             return;
         }
         isClosed = true;
-        try (disk;
-                keyValues) {
+        try (disk; index) {
             if (failure == null) {
-                index.checkpoint();
+                checkpoint.run();
             }
         } catch (IOException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+
+    private void reclaim() throws IOException {
+        if (!isClosed) {
+            memory.catchUp();
+            archive.reclaim(memory);
         }
     }
 }

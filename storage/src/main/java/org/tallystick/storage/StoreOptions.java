@@ -8,26 +8,31 @@ import org.tallystick.storage.device.Disk;
  *
  * @param blockBytes frames are padded to this: the most that the device may tear when one byte is written
  * @param segmentBytes a journal file takes no new frame once it is this long
- * @param prewriteBytes how many zeros to write ahead of small frames, so that their syncs need not grow the file
- * @param checkpointBytes how much journal is written between checkpoints; a restart replays about twice this at most
+ * @param prewriteBytes how many zeros to write ahead of small frames, until there are old journal files to reuse
+ * @param checkpointBytes how much journal is moved to the archive at a time; a restart replays twice this at most
  */
 public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes) {
-    public static final StoreOptions DEFAULT =
-            new StoreOptions(4 * Limits.KIB, 256 * Limits.MIB, 256 * Limits.KIB, 192 * Limits.MIB);
+    public static final StoreOptions DEFAULT = new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
 
     /** For tests and simulations: a short run goes through many segments and checkpoints. */
-    public static final StoreOptions TINY =
-            new StoreOptions(Disk.SECTOR_BYTES, 64 * Limits.KIB, 8 * Limits.KIB, 48 * Limits.KIB);
+    public static final StoreOptions TINY = new StoreOptions(Disk.SECTOR_BYTES, 32 * Limits.KIB, 8 * Limits.KIB, 48 * Limits.KIB);
 
     public StoreOptions {
-        if (blockBytes <= 0
-                || blockBytes % Disk.SECTOR_BYTES != 0
-                || prewriteBytes < 0
-                || prewriteBytes % blockBytes != 0) {
+        if (blockBytes <= 0 || blockBytes % Disk.SECTOR_BYTES != 0 || prewriteBytes < 0 || prewriteBytes % blockBytes != 0) {
             throw new IllegalArgumentException("A block must be whole sectors, and a pre-write whole blocks");
         }
-        if (segmentBytes <= 0 || segmentBytes > 1 << 30 || checkpointBytes <= 0) {
-            throw new IllegalArgumentException("A store's sizes must be positive, and a segment at most 1 GiB");
+        if (Math.min(segmentBytes, checkpointBytes) < Limits.KIB || Math.max(segmentBytes, checkpointBytes) > 1 << 29) {
+            throw new IllegalArgumentException("A segment and a checkpoint must each be from 1 KiB to 512 MiB");
         }
+    }
+
+    /** The size at which a block of history is cut. It pays for one certificate and one index entry, and is read whole. */
+    int historyBlockBytes() {
+        return Math.min(128 * Limits.KIB, checkpointBytes / 16);
+    }
+
+    /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */
+    public long reserveBytes() {
+        return 3L * checkpointBytes + segmentBytes;
     }
 }

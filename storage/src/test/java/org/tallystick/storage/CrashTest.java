@@ -64,7 +64,7 @@ class CrashTest {
                 model.assertHistory(store, machine.random);
             }
         }
-        assertThat(model.partitions.values()).anyMatch(partition -> !partition.log.isEmpty());
+        assertThat(model.partitions.values()).anyMatch(partition -> partition.log.height() > 1);
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
@@ -77,6 +77,7 @@ class CrashTest {
                 store.appendAndSync(script.get(synced));
                 synced++;
                 if (machine.random.nextBoolean()) {
+                    store.diskSpace();
                     machine.runBackground();
                 }
             }

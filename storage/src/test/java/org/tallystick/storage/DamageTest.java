@@ -1,66 +1,88 @@
 package org.tallystick.storage;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 import org.tallystick.storage.journal.Stamp;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class DamageTest {
+    private static final StoreOptions NO_CHECKPOINTS = new StoreOptions(512, 8192, 8192, Limits.MIB);
+
     private final Machine machine = new Machine(1);
     private final Traffic traffic = new Traffic();
 
-    @Property(tries = 12, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
     void rotLeavesAPrefixAndAmnesiaEvenIfRecoveryCrashesAtAnyStep(@ForAll long seed) throws IOException {
-        List<List<JournalRecord>> script = Script.of(seed, 30);
+        List<List<JournalRecord>> script = Script.of(seed, 36);
         boolean wasCut = true;
         for (int step = 0; wasCut; step++) {
-            var machine = new Machine(seed);
-            machine.run(script);
-            List<String> segments = machine.segmentsWithData();
-            String victim = segments.get(machine.random.nextInt(segments.size() - 1));
-            if (machine.random.nextBoolean()) {
-                machine.disk.flipBit(victim, machine.random.nextInt(FrameHeader.BYTES + 9));
-                machine.index.clear();
+            var victim = new Machine(seed);
+            victim.run(script.subList(0, 16));
+            victim.options = NO_CHECKPOINTS;
+            victim.run(script.subList(16, 36));
+            List<String> segments = victim.files("journal-");
+            String spoilt = segments.get(segments.size() - 3);
+            if (victim.random.nextBoolean()) {
+                victim.disk.flipBit(spoilt, victim.random.nextInt(FrameHeader.BYTES + 9));
             } else {
-                machine.disk.delete(victim);
-                machine.disk.syncFolder();
+                victim.disk.delete(spoilt);
+                victim.disk.syncFolder();
             }
-            machine.power.cutAfter(step);
+            victim.power.cutAfter(step);
             try {
-                machine.start();
+                victim.start();
                 wasCut = false;
             } catch (Power.Cut cut) {
-                machine.random.setSeed(seed + step);
+                victim.random.setSeed(seed + step);
             }
-            machine.power.restore();
-            machine.losePower();
+            victim.power.restore();
+            victim.losePower();
 
-            Store store = machine.start();
-            RecoveredState state = store.recovered();
-            assertThat(state.counter()).isLessThan(script.size());
-            Model expected = Model.of(script.subList(0, (int) state.counter()));
-            expected.hasAmnesia = true;
-            expected.assertRecovered(state);
-            expected.assertHistory(store, machine.random);
+            assertKeepsAPrefixWithAmnesia(victim, script);
         }
+    }
+
+    @Test
+    void aRottenStateFileCostsNothingWhileTheJournalStillHasItsFrames() throws IOException {
+        List<List<JournalRecord>> script = Script.of(3, 40);
+        machine.run(script.subList(0, 39)).close();
+        machine.run(script.subList(39, 40)).close();
+        machine.disk.flipBit(machine.files("state-").getLast(), 70);
+
+        Store store = machine.start();
+
+        Model.of(script).assertRecovered(store.recovered());
+        Model.of(script).assertHistory(store, machine.random);
+    }
+
+    @Test
+    void withEveryStateFileRottenTheNodeStartsWithAmnesiaAndCanCatchUp() throws IOException {
+        List<List<JournalRecord>> script = Script.of(3, 60);
+        machine.run(script).close();
+        for (String file : machine.files("state-")) {
+            machine.disk.flipBit(file, 70);
+        }
+
+        assertKeepsAPrefixWithAmnesia(machine, script);
+
+        Model.of(script).assertHistory(machine.run(script), machine.random);
     }
 
     @Test
@@ -79,24 +101,26 @@ class DamageTest {
     }
 
     @Test
-    void losingTheNewestFilesIsNoticedWithoutAnIndex() throws IOException {
+    void losingTheNewestFilesIsNoticed() {
+        machine.options = NO_CHECKPOINTS;
         machine.run(traffic.messages(1, 20));
-        machine.index.clear();
-        String newest = machine.segmentsWithData().getLast();
-        machine.disk.list().stream()
-                .filter(file -> file.startsWith("journal") && file.compareTo(newest) >= 0)
-                .forEach(machine.disk::delete);
+        machine.files("journal-").reversed().subList(0, 2).forEach(machine.disk::delete);
 
         assertThat(machine.start().recovered().hasAmnesia()).isTrue();
     }
 
     @Test
-    void aJournalShorterThanItsIndexRemembersHasLostVotes() throws IOException {
+    void aJournalShorterThanTheStateFileRemembersHasLostVotes() throws IOException {
         machine.options = StoreOptions.TINY;
         machine.run(traffic.messages(1, 5)).close();
-        machine.disk.truncate(machine.segmentsWithData().getLast(), 2048);
+        machine.disk.truncate(Segments.name(0), 2048);
 
-        assertThat(machine.start().recovered().hasAmnesia()).isTrue();
+        Store store = machine.start();
+
+        assertThat(store.recovered().hasAmnesia()).isTrue();
+        assertThat(store.height(1)).isEqualTo(5);
+        store.appendAndSync(List.of(new JournalRecord.Amnesia(false)));
+        assertThat(machine.start().recovered().hasAmnesia()).isFalse();
     }
 
     @Test
@@ -108,9 +132,7 @@ class DamageTest {
         var imitation = ByteBuffer.allocate(8192);
         other.disk.read(Segments.name(0), 0, imitation);
         // The message is placed so that each of the other journal's frames lies at exactly its own position.
-        int valueStart = FrameHeader.BYTES
-                + RecordCodec.TYPE_BYTES
-                + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
+        int valueStart = FrameHeader.BYTES + RecordCodec.TYPE_BYTES + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
         Batch batch = traffic.batch(1, 0, Arrays.copyOfRange(imitation.array(), valueStart, 8192));
         machine.run(List.of(List.of(new JournalRecord.Held(batch))));
         var written = ByteBuffer.allocate(4096);
@@ -131,75 +153,54 @@ class DamageTest {
         Store store = machine.run(traffic.messages(1, 1));
 
         assertThat(store.recovered().hasAmnesia()).isFalse();
-        assertThatThrownBy(() -> store.read(1, 6, 1))
-                .isInstanceOf(DamagedHistoryException.class)
-                .hasMessageContainingAll("height 7", place.file(), "byte " + (place.position() - 1));
-        assertThat(store.read(1, 5, 1)).isPresent();
+        assertThatThrownBy(() -> store.read(1, 6, 1)).isInstanceOf(DamagedHistoryException.class).hasMessageContainingAll("height 7", place.file(), "byte ");
+        assertThat(store.damage()).containsExactly(new Height(1, 6));
+        assertThat(store.read(1, 0, Limits.MIB).orElseThrow().last().height()).isEqualTo(6);
         assertThat(store.read(1, 7, Limits.MIB).orElseThrow().last().height()).isEqualTo(31);
     }
 
     @Test
     void noDamagedByteIsEverReturnedAsGood() throws IOException {
         machine.options = StoreOptions.TINY;
-        Store first = machine.run(traffic.messages(1, 2));
-        byte[] good = first.read(1, 0, 1).orElseThrow().encode();
-        first.close();
-        int caught = 0;
-        for (int position = 0; position < 1300; position++) {
-            machine.disk.flipBit(Segments.name(0), position);
-            try {
-                assertThat(machine.start().read(1, 0, 1).orElseThrow().encode()).isEqualTo(good);
-            } catch (DamagedHistoryException e) {
-                caught++;
-            }
-            machine.disk.flipBit(Segments.name(0), position);
-        }
-        assertThat(caught).isGreaterThanOrEqualTo(good.length);
+        Store store = machine.run(traffic.messages(1, 2));
+        assertEveryFlipIsCaughtOrHarmless(store, Segments.name(0), 1300, 2);
+        store.close();
+        assertEveryFlipIsCaughtOrHarmless(machine.start(), machine.files("history-").getFirst(), 1300, 1);
     }
 
     @Test
     void rotInTheGovernanceLogDoesNotStopAStart() throws IOException {
-        Store first = machine.run(traffic.messages(0, 3));
+        Store first = machine.run(traffic.messages(0, 9));
         BatchLocation place = first.locate(0, 1).orElseThrow();
         first.close();
         machine.disk.flipBit(place.file(), place.position());
 
-        assertThat(machine.start().recovered().governance()).hasSize(3);
+        assertThat(machine.start().recovered().governance()).hasSize(9);
     }
 
     @Test
-    void rotInAHeldBatchBehindTheCheckpointMeansAmnesia() throws IOException {
-        Store first = machine.run(List.of(List.of(new JournalRecord.Held(traffic.batch(1, 0, new byte[9])))));
-        traffic.messages(2, 9).forEach(first::appendAndSync);
-        first.close();
-        machine.disk.flipBit(Segments.name(0), 100);
+    void aBatchHeldForLongerThanTheJournalLastsCanStillBeCertified() {
+        List<JournalRecord> slow = traffic.messages(1, 1).getFirst();
+        Store store = machine.run(Stream.concat(Stream.of(slow.subList(0, 1)), traffic.messages(2, 60).stream()).toList());
+        assertThat(machine.files("journal-")).doesNotContain(Segments.name(0));
 
-        assertThat(machine.start().recovered().hasAmnesia()).isTrue();
-    }
+        store.appendAndSync(slow.subList(1, slow.size()));
 
-    @ParameterizedTest
-    @ValueSource(chars = {'M', 'P', 'N', 'T', 'G'})
-    void aDamagedCheckpointIsRebuiltWithNothingLost(char table) {
-        List<List<JournalRecord>> script = Script.of(3, 60);
-        machine.run(script).close();
-        machine.index.flipBitIn(table);
-
-        Store store = machine.start();
-
-        assertThat(machine.notes.getFirst()).contains("index is damaged");
-        Model.of(script).assertRecovered(store.recovered());
-        Model.of(script).assertHistory(store, machine.random);
+        assertThat(store.read(1, 0, 1)).isPresent();
+        store.close();
+        assertThat(machine.start().read(1, 0, 1)).isPresent();
     }
 
     @Test
-    void aDamagedIndexEntryIsReportedOnReading() {
+    void aDamagedIndexEntryIsReportedOnReadingAndGoneAfterARebuild() {
         Store store = machine.run(traffic.messages(1, 30));
-        "BOS".chars().forEach(table -> machine.index.flipBitIn((char) table));
-
+        machine.index.flipBitIn('B');
         assertThatThrownBy(() -> store.read(1, 0, 1)).isInstanceOf(DamagedHistoryException.class);
         assertThatThrownBy(() -> store.heightOfOffset(1, 0)).isInstanceOf(DamagedHistoryException.class);
-        assertThatThrownBy(() -> store.heightOfSequence(1, Samples.publisher(0), 0))
-                .hasMessageContaining("rebuilds the index");
+
+        machine.index.flipBitIn('N');
+
+        assertThat(Machine.scrubAll(machine.start())).isEmpty();
     }
 
     @Test
@@ -211,12 +212,36 @@ class DamageTest {
         }
         machine.disk.flipBit(Stamp.FILE, 50);
         machine.disk.flipBit(Stamp.FILE, 4096 + 50);
-        assertThatThrownBy(machine::start)
-                .isInstanceOf(StorageException.class)
-                .hasMessageContaining("stamp is damaged");
+        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is damaged");
         machine.disk.delete(Stamp.FILE);
-        assertThatThrownBy(machine::start)
-                .isInstanceOf(StorageException.class)
-                .hasMessageContaining("stamp is missing");
+        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is missing");
+    }
+
+    private void assertEveryFlipIsCaughtOrHarmless(Store store, String file, int bytes, int share) throws IOException {
+        byte[] good = store.readEncoded(1, 0, 1, 1).orElseThrow().bytes();
+        int caught = 0;
+        for (int position = 0; position < bytes; position++) {
+            machine.disk.flipBit(file, position);
+            try {
+                assertThat(store.readEncoded(1, 0, 1, 1).orElseThrow().bytes()).isEqualTo(good);
+            } catch (DamagedHistoryException e) {
+                caught++;
+            }
+            machine.disk.flipBit(file, position);
+        }
+        assertThat(caught).isGreaterThanOrEqualTo(good.length / share);
+    }
+
+    private static void assertKeepsAPrefixWithAmnesia(Machine machine, List<List<JournalRecord>> script) {
+        Store store = machine.start();
+        RecoveredState state = store.recovered();
+        assertThat(state.counter()).isLessThan(script.size());
+        Model expected = Model.of(script.subList(0, (int) state.counter()));
+        expected.hasAmnesia = true;
+        expected.assertRecovered(state);
+        // Files may have been freed on the word of a trim that is now forgotten. Catching up brings that trim back.
+        if (Machine.scrubAll(store).isEmpty()) {
+            expected.assertHistory(store, machine.random);
+        }
     }
 }

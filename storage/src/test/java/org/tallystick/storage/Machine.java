@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.tallystick.consensus.message.Height;
 import java.util.Random;
 import org.tallystick.consensus.durable.JournalRecord;
 
@@ -49,13 +50,21 @@ final class Machine {
         index.losePower(random);
     }
 
-    List<String> segmentsWithData() throws IOException {
-        var segments = new ArrayList<String>();
-        for (String file : disk.list()) {
-            if (file.startsWith("journal-") && disk.size(file) > 0) {
-                segments.add(file);
-            }
+    List<String> files(String prefix) {
+        return disk.list().stream().filter(file -> file.startsWith(prefix)).toList();
+    }
+
+    long bytesIn(String prefix) throws IOException {
+        long bytes = 0;
+        for (String file : files(prefix)) {
+            bytes += disk.size(file);
         }
-        return segments;
+        return bytes;
+    }
+
+    /** Returns the damage that a whole round finds. */
+    static List<Height> scrubAll(Store store) {
+        store.scrub(Integer.MAX_VALUE);
+        return store.damage();
     }
 }

@@ -21,6 +21,7 @@ final class MemoryDisk implements Disk {
     private Map<String, File> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
     long bytesRead;
+    long freeBytes = Long.MAX_VALUE;
     int syncs;
     boolean isFull;
     boolean failsSyncs;
@@ -148,6 +149,11 @@ final class MemoryDisk implements Disk {
         power.step();
         syncedFiles = new TreeMap<>(files);
         unsyncedNames.clear();
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.storage.device.KeyValueStore;
 
 final class MemoryKeyValues implements KeyValueStore {
@@ -27,17 +26,16 @@ final class MemoryKeyValues implements KeyValueStore {
             entries.clear();
             entries.putAll(flushed);
         }
+        flushed.clear();
         flushed.putAll(entries);
+    }
+
+    int size() {
+        return entries.size();
     }
 
     void flipBitIn(char table) {
         entries.ceilingEntry(new byte[] {(byte) table}).getValue()[5] ^= 1;
-    }
-
-    @Override
-    public @Nullable Entry floor(byte[] key) {
-        var found = entries.floorEntry(key);
-        return found == null ? null : new Entry(found.getKey(), found.getValue());
     }
 
     @Override
@@ -56,12 +54,13 @@ final class MemoryKeyValues implements KeyValueStore {
         if (failsWrites) {
             throw new IOException("the index: No space left on device");
         }
-        batch.forEach(entry -> entries.put(entry.key(), entry.value()));
+        batch.forEach(entry -> entries.compute(entry.key(), (_, _) -> entry.value()));
     }
 
     @Override
     public void flush() {
         power.step();
+        flushed.clear();
         flushed.putAll(entries);
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.storage;
 
 import java.util.List;
+import org.tallystick.ledger.log.Retention;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Seat;
@@ -34,6 +35,10 @@ import org.tallystick.ledger.roster.Roster;
 final class Samples {
     static final Roster ROSTER = roster("harbour");
     static final Seat SEAT = new Seat(ROSTER, 0, 1);
+
+    /** Of partitions 1 and 2, once their topics are created. */
+    static final List<Retention> RETENTIONS = List.of(new Retention(1000, Retention.UNLIMITED), new Retention(Retention.UNLIMITED, 3000));
+
     private static final PublicKeys APP_KEYS = keys(new Random(1));
 
     private Samples() {}
@@ -50,6 +55,10 @@ final class Samples {
                 List.of(new Group(IntStream.range(0, 4)
                         .mapToObj(_ -> new NodeEntry(keys(random), address, address))
                         .toList())));
+    }
+
+    static Retention retentionOf(int partition) {
+        return partition >= 1 && partition <= RETENTIONS.size() ? RETENTIONS.get(partition - 1) : Retention.FOREVER;
     }
 
     static PublisherId publisher(int number) {

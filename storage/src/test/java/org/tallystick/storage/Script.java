@@ -2,6 +2,7 @@ package org.tallystick.storage;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -11,20 +12,25 @@ import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 
-/** Makes up what a replica might journal: rival batches, pipelines, late and repeated proofs, and view changes. */
+/** Makes up what a replica might journal: rival batches, pipelines, late proofs, view changes, trims and jumps. */
 final class Script {
     static final int PUBLISHERS = 4;
     private static final int PARTITIONS = 3;
 
     private final Random random;
     private final Model model = new Model();
+    private long clockMillis;
 
     private Script(long seed) {
         random = new Random(seed);
@@ -37,8 +43,10 @@ final class Script {
     }
 
     private List<JournalRecord> append(int number) {
-        var records = new ArrayList<JournalRecord>();
-        for (int i = random.nextInt(8); i > 0; i--) {
+        var records = new ArrayList<JournalRecord>(number == 1 ? new Traffic().createTopics() : random.nextInt(25) == 0 ? jump() : List.of());
+        records.forEach(model::apply);
+        for (int i = random.nextInt(10); i > 0; i--) {
+            clockMillis += random.nextInt(200);
             records.add(record(random.nextInt(PARTITIONS)));
             model.apply(records.getLast());
         }
@@ -51,27 +59,44 @@ final class Script {
             case 0 -> new JournalRecord.Prepared(leaf(partition));
             case 1 -> new JournalRecord.Committed(leaf(partition));
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
-            case 3 ->
-                new JournalRecord.Witnessed(new Signed<>(
-                        new Statement.Progress(random.nextInt(99), random.nextLong()),
-                        Samples.endorsement(random.nextInt(4), random)));
+            case 3 -> new JournalRecord.Witnessed(new Signed<>(new Statement.Progress(random.nextInt(99), random.nextLong()), Samples.endorsement(random.nextInt(4), random)));
             case 4 -> new JournalRecord.Amnesia(random.nextInt(4) == 0);
             case 5 -> new JournalRecord.Adopted(quorum().proofOf(partition));
-            case 6, 7, 8 ->
-                new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
+            case 6, 7, 8 -> new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
             case 9 -> new JournalRecord.Held(known(partition));
             default -> new JournalRecord.Held(fresh(partition));
         };
     }
 
+    /** Lets the other members run ahead until they have trimmed past this one, then catches up from their trim point. */
+    private List<JournalRecord> jump() {
+        ModelLog own = model.partition(1 + random.nextInt(PARTITIONS - 1)).log;
+        ModelLog peers = own.plus(List.of());
+        long start = 0;
+        while (start <= own.height()) {
+            clockMillis += 900;
+            peers.batches.add(next(peers));
+            start = peers.summaryAt(peers.height()).start().height();
+        }
+        var newest = new CertifiedRange(List.of(peers.batches.getLast()), certificate(peers.batches.getLast()));
+        var sequences = new ArrayList<>(peers.entriesAt(start));
+        Collections.shuffle(sequences, random);
+        var records = new ArrayList<JournalRecord>();
+        records.add(new JournalRecord.Skipped(new LogStart(CertifiedCheckpoint.of(newest, 0), peers.summaryAt(start).history(), sequences)));
+        List<Batch> rest = peers.batches.subList(peers.batches.size() - (int) (peers.height() - start), peers.batches.size());
+        rest.forEach(batch -> records.add(new JournalRecord.Held(batch)));
+        records.add(new JournalRecord.Adopted(certificate(rest.getFirst())));
+        records.add(new JournalRecord.Adopted(newest.certificate()));
+        return records;
+    }
+
+    private QuorumProof certificate(Batch batch) {
+        return Samples.quorum(Phase.ATTEST, List.of(Leaf.of(0, batch)), random).proofOf(0);
+    }
+
     private Quorum quorum() {
         Phase phase = random.nextInt(3) == 0 ? Phase.PREPARE : Phase.ATTEST;
-        return Samples.quorum(
-                phase,
-                IntStream.rangeClosed(0, PARTITIONS)
-                        .mapToObj(i -> leaf(i % PARTITIONS))
-                        .toList(),
-                random);
+        return Samples.quorum(phase, IntStream.rangeClosed(0, PARTITIONS).mapToObj(i -> leaf(i % PARTITIONS)).toList(), random);
     }
 
     private Leaf leaf(int partition) {
@@ -80,41 +105,28 @@ final class Script {
 
     private Batch known(int id) {
         Model.Partition partition = model.partition(id);
-        List<Batch> batches = random.nextInt(8) == 0 ? partition.log : List.copyOf(partition.held.values());
+        List<Batch> batches = random.nextInt(8) == 0 ? partition.log.batches : List.copyOf(partition.held.values());
         return batches.isEmpty() ? fresh(id) : batches.get(random.nextInt(batches.size()));
     }
 
     private Batch fresh(int id) {
         Model.Partition partition = model.partition(id);
-        List<Batch> chain = partition.held.isEmpty() || random.nextInt(4) == 0
-                ? List.of()
-                : partition.chainTo(known(id).hash());
-        if (!partition.isFollowedBy(chain)) {
-            chain = List.of();
+        return next(partition.log.plus(partition.held.isEmpty() || random.nextInt(4) == 0 ? List.of() : partition.chainTo(known(id).hash())));
+    }
+
+    private Batch next(ModelLog log) {
+        if (log.partition != Catalog.GOVERNANCE_PARTITION && log.height() > 0 && random.nextInt(3) == 0) {
+            return log.checkpointAt(clockMillis);
         }
-        ChainHead parent = !chain.isEmpty()
-                ? chain.getLast().head()
-                : partition.log.isEmpty()
-                        ? ChainHead.genesis(Samples.ROSTER.exchange(), id)
-                        : partition.log.getLast().head();
-        Map<PublisherId, SequenceState> sequences = partition.sequencesAfter(chain);
+        Map<PublisherId, SequenceState> sequences = log.sequencesAt(log.height());
         var slices = new ArrayList<Slice>();
         for (int i = random.nextInt(3); i >= 0; i--) {
             int publisher = random.nextInt(PUBLISHERS);
             SequenceState at = sequences.getOrDefault(Samples.publisher(publisher), SequenceState.NEW);
-            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3))
-                    .mapToObj(_ -> Samples.bytes(random.nextInt(150), random))
-                    .toList();
-            slices.add(Samples.slice(
-                    id,
-                    publisher,
-                    new SequenceState(at.session() + random.nextInt(2), at.nextSequence()),
-                    values,
-                    random));
-            sequences.put(
-                    Samples.publisher(publisher),
-                    SequenceState.after(slices.getLast().header()));
+            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3)).mapToObj(_ -> Samples.bytes(random.nextInt(150), random)).toList();
+            slices.add(Samples.slice(log.partition, publisher, new SequenceState(at.session() + random.nextInt(2), at.nextSequence()), values, random));
+            sequences.put(Samples.publisher(publisher), SequenceState.after(slices.getLast().header()));
         }
-        return Batch.after(parent, 0, 0, 0, 0, slices);
+        return Batch.after(log.head(), 0, 0, clockMillis, 0, slices);
     }
 }

@@ -20,6 +20,7 @@ class StoreTest {
 
     @Test
     void anAppendIsOneSync() {
+        machine.options = new StoreOptions(512, 8192, 8192, Limits.MIB);
         Store store = machine.start();
         int before = machine.disk.syncs;
         traffic.messages(1, 50).forEach(store::appendAndSync);
@@ -52,8 +53,7 @@ class StoreTest {
 
         Model.of(script).assertRecovered(store.recovered());
         Model.of(script).assertHistory(store, random);
-        assertThat(store.read(1, 100, Integer.MAX_VALUE).orElseThrow().batches())
-                .hasSize(Limits.MAX_RANGE_BATCHES);
+        assertThat(store.read(1, 0, Integer.MAX_VALUE).orElseThrow().batches()).hasSizeBetween(Limits.MAX_RANGE_BATCHES / 2, Limits.MAX_RANGE_BATCHES);
     }
 
     @Test
@@ -133,9 +133,9 @@ class StoreTest {
         machine.start();
         var stamp = ByteBuffer.allocate(512);
         machine.disk.read(Stamp.FILE, 0, stamp);
-        stamp.putShort(8, (short) 2).putInt(124, Checksums.of(stamp.array(), 0, 124));
+        stamp.putShort(8, (short) 9).putInt(124, Checksums.of(stamp.array(), 0, 124));
         machine.disk.write(Stamp.FILE, 0, stamp.flip());
 
-        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("in format 2");
+        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("in format 9");
     }
 }

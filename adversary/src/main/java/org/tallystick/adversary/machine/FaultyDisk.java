@@ -93,6 +93,11 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
+    public long freeBytes() throws IOException {
+        return disk.freeBytes();
+    }
+
+    @Override
     public String describe(String file) {
         return disk.describe(file);
     }

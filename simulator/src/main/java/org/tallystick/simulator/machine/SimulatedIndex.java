@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.KeyValueStore;
 
@@ -23,14 +22,6 @@ final class SimulatedIndex implements KeyValueStore {
     }
 
     @Override
-    public @Nullable Entry floor(byte[] key) {
-        Map.Entry<byte[], byte[]> entry = current.floorEntry(key);
-        return entry == null
-                ? null
-                : new Entry(entry.getKey().clone(), entry.getValue().clone());
-    }
-
-    @Override
     public void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
         for (Map.Entry<byte[], byte[]> entry : current.tailMap(from).entrySet()) {
             if (!visitor.test(entry.getKey().clone(), entry.getValue().clone())) {
@@ -42,7 +33,7 @@ final class SimulatedIndex implements KeyValueStore {
     @Override
     public void write(List<Entry> entries) {
         power.draw();
-        entries.forEach(entry -> current.put(entry.key(), entry.value()));
+        entries.forEach(entry -> current.compute(entry.key(), (_, _) -> entry.value()));
         unflushed.add(List.copyOf(entries));
     }
 
@@ -53,7 +44,7 @@ final class SimulatedIndex implements KeyValueStore {
     }
 
     private void keepFirst(int writes) {
-        unflushed.subList(0, writes).forEach(write -> write.forEach(entry -> flushed.put(entry.key(), entry.value())));
+        unflushed.subList(0, writes).forEach(write -> write.forEach(entry -> flushed.compute(entry.key(), (_, _) -> entry.value())));
         unflushed.clear();
     }
 

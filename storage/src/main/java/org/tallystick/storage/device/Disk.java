@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * One folder of files. Reads may come from many threads at once; everything else comes from one at a time. Reads see
+ * One folder of files. Thread-safe, except that each file is changed by one thread at a time. Reads see
  * every earlier write, synced or not. No method keeps the buffer that it is given.
  *
  * <p>The store assumes no more than this of a power cut:
@@ -50,6 +50,11 @@ public interface Disk extends Closeable {
 
     /** Makes the list of names durable. */
     void syncFolder() throws IOException;
+
+    /** How much more can be written. */
+    default long freeBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
 
     /** How to name a file to an operator. */
     default String describe(String file) {

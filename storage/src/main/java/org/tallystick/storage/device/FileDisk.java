@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
@@ -33,8 +35,9 @@ public final class FileDisk implements Disk {
             .<String, FileChannel>removalListener((_, channel, _) -> closeReader(channel))
             .build();
 
-    private @Nullable FileChannel writer;
-    private String writerFile = "";
+    /** A file stays here until it is renamed or deleted. Those are the journal's few segments, and drafts. */
+    private final Map<String, FileChannel> writers = new ConcurrentHashMap<>();
+
     private volatile boolean isClosed;
 
     private FileDisk(Path folder, FolderLock lock) {
@@ -50,7 +53,7 @@ public final class FileDisk implements Disk {
     @Override
     public List<String> list() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(Files::isRegularFile)
+            return files
                     .map(file -> file.getFileName().toString())
                     .filter(name -> !name.equals(FolderLock.FILE))
                     .toList();
@@ -59,6 +62,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void create(String file) throws IOException {
+        requireOpen();
         Files.createFile(folder.resolve(file));
     }
 
@@ -111,14 +115,17 @@ public final class FileDisk implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
-        closeWriter();
+        requireOpen();
+        closeWriter(from);
+        closeWriter(to);
         Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
         readers.invalidateAll(List.of(from, to));
     }
 
     @Override
     public void delete(String file) throws IOException {
-        closeWriter();
+        requireOpen();
+        closeWriter(file);
         Files.delete(folder.resolve(file));
         readers.invalidate(file);
     }
@@ -126,6 +133,11 @@ public final class FileDisk implements Disk {
     @Override
     public void syncFolder() throws IOException {
         syncNames(folder);
+    }
+
+    @Override
+    public long freeBytes() {
+        return folder.toFile().getUsableSpace();
     }
 
     @Override
@@ -138,7 +150,9 @@ public final class FileDisk implements Disk {
         isClosed = true;
         try (lock) {
             readers.invalidateAll();
-            closeWriter();
+            for (String file : writers.keySet()) {
+closeWriter(file);
+}
         }
     }
 
@@ -163,10 +177,10 @@ public final class FileDisk implements Disk {
 
     private FileChannel writerOf(String file) throws IOException {
         requireOpen();
-        if (writer == null || !writerFile.equals(file)) {
-            closeWriter();
+        FileChannel writer = writers.get(file);
+        if (writer == null) {
             writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE);
-            writerFile = file;
+            writers.put(file, writer);
         }
         return writer;
     }
@@ -177,10 +191,10 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private void closeWriter() throws IOException {
+    private void closeWriter(String file) throws IOException {
+        FileChannel writer = writers.remove(file);
         if (writer != null) {
             writer.close();
-            writer = null;
         }
     }
 

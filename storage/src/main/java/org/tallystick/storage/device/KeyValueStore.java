@@ -7,7 +7,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted map for the index; keys compare as unsigned bytes. Thread-safe. It holds nothing that the journal cannot
+ * A sorted map for the index; keys compare as unsigned bytes. Thread-safe. It holds nothing that the history files cannot
  * give again.
  *
  * <p>A crash keeps some prefix of the {@link #write}s, each whole, and at least those before the last {@link #flush}.
@@ -15,16 +15,17 @@ import org.jspecify.annotations.Nullable;
  * values), but never as a key that is silently missing.
  */
 public interface KeyValueStore extends Closeable {
-    record Entry(byte[] key, byte[] value) {}
-
-    /** The entry with the greatest key that is at most {@code key}. */
-    @Nullable
-    Entry floor(byte[] key) throws IOException;
+    /** @param value null to remove the key */
+    record Entry(byte[] key, byte @Nullable [] value) {
+        public static Entry removing(byte[] key) {
+            return new Entry(key, null);
+        }
+    }
 
     /** Visits keys and values in order, from the least key that is at least {@code from}, until the visitor says false. */
     void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) throws IOException;
 
-    /** Puts all the entries, or none. */
+    /** Applies all the entries, or none. */
     void write(List<Entry> entries) throws IOException;
 
     /** Makes every earlier write durable. */

@@ -26,7 +26,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.tallystick.ledger.log.Limits;
 
-/** RocksDB with bounded memory and no write-ahead log, since the journal already is one. */
+/** RocksDB with bounded memory and no write-ahead log, since a restart indexes again whatever was lost. */
 public final class RocksStore implements KeyValueStore {
     private static final long CACHE_BYTES = 32L * Limits.MIB;
     private static final long MEMTABLE_BYTES = 32L * Limits.MIB;
@@ -78,7 +78,7 @@ public final class RocksStore implements KeyValueStore {
                 throw new IOException(e.getMessage(), e);
             }
             notes.accept("The index in " + folder + " cannot be opened (" + e.getMessage()
-                    + "). It is being rebuilt from the journal, which loses nothing.");
+                    + "). It is being rebuilt, which loses nothing.");
             store.clear();
         }
         return store;
@@ -95,20 +95,6 @@ public final class RocksStore implements KeyValueStore {
         }
         RocksDB.loadLibrary();
         deleteFiles(folder, "librocksdbjni");
-    }
-
-    @Override
-    public @Nullable Entry floor(byte[] key) throws IOException {
-        return with(database -> {
-                    try (RocksIterator cursor = database.newIterator()) {
-                        cursor.seekForPrev(key);
-                        cursor.status();
-                        return cursor.isValid()
-                                ? Optional.of(new Entry(cursor.key(), cursor.value()))
-                                : Optional.<Entry>empty();
-                    }
-                })
-                .orElse(null);
     }
 
     @Override
@@ -131,7 +117,11 @@ public final class RocksStore implements KeyValueStore {
             try (var batch = new WriteBatch();
                     var unlogged = new WriteOptions()) {
                 for (Entry entry : entries) {
-                    batch.put(entry.key(), entry.value());
+                    if (entry.value() == null) {
+batch.delete(entry.key());
+} else {
+batch.put(entry.key(), entry.value());
+}
                 }
                 database.write(unlogged.setDisableWAL(true), batch);
                 return true;

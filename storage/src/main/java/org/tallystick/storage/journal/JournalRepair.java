@@ -19,11 +19,8 @@ public final class JournalRepair {
 
     /** A killed process leaves its last frame readable but perhaps not durable, and nothing may build on such a frame. */
     public void syncWhatIsThere() throws IOException {
-        for (var segment : Segments.sizes(disk).descendingMap().entrySet()) {
-            disk.sync(Segments.name(segment.getKey()));
-            if (segment.getValue() > 0) {
-                break;
-            }
+        for (int segment : Segments.sizes(disk).keySet()) {
+            disk.sync(Segments.name(segment));
         }
         disk.syncFolder();
     }

@@ -42,18 +42,17 @@ public final class JournalScanner {
         return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? decode(header, body) : null;
     }
 
-    /** Whether the journal still reaches to the end of this frame, with no file missing on the way. */
-    public boolean reaches(FrameHeader frame) throws IOException {
-        return frame.equals(headerAt(frame.position()))
-                && exists(frame.position(), frame.frameBytes())
-                && firstMissingSegment() > Segments.segmentOf(frame.position());
-    }
-
     /** Describes the evidence, if there is any, that something after {@code last} was synced and is gone. */
     public Optional<String> lossAfter(FrameHeader last) throws IOException {
-        int missing = firstMissingSegment();
-        if (sizes.isEmpty() || missing < sizes.lastKey() || sizes.lastEntry().getValue() > 0) {
+        int missing = Segments.segmentOf(last.end());
+        while (sizes.containsKey(missing)) {
+            missing++;
+        }
+        if (missing == Segments.segmentOf(last.end()) || missing < sizes.lastKey() || headerAt(Segments.position(missing - 1, 0)) != null) {
             return Optional.of(disk.describe(Segments.name(missing)) + " is missing");
+        }
+        if (last.sequence() > 0 && !(last.equals(headerAt(last.position())) && exists(last.position(), last.frameBytes()))) {
+            return Optional.of("the frame at " + Segments.describe(disk, last.position()) + " is gone, although the state file names it");
         }
         // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
         for (var segment : sizes.tailMap(Segments.segmentOf(last.end())).entrySet()) {
@@ -79,14 +78,6 @@ public final class JournalScanner {
             }
         }
         return false;
-    }
-
-    private int firstMissingSegment() {
-        int segment = 0;
-        while (sizes.containsKey(segment)) {
-            segment++;
-        }
-        return segment;
     }
 
     private boolean exists(long position, int length) {

@@ -2,6 +2,7 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -21,15 +22,17 @@ public final class JournalWriter {
     private final long salt;
     private final StoreOptions options;
     private final byte[] zeros;
+    private final ArrayDeque<Integer> oldSegments;
     private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
     private long sequence;
     private int segment;
     private int offset;
     private long fileBytes;
     private int usualFrameBytes;
+    private boolean isSegmentOver;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
-    public JournalWriter(Disk disk, Stamp stamp, StoreOptions options, FrameHeader last) {
+    public JournalWriter(Disk disk, Stamp stamp, StoreOptions options, FrameHeader last) throws IOException {
         this.disk = disk;
         this.salt = stamp.salt();
         this.options = options;
@@ -37,12 +40,16 @@ public final class JournalWriter {
         this.sequence = last.sequence();
         this.segment = Segments.segmentOf(last.end());
         this.offset = Segments.offsetOf(last.end());
-        this.fileBytes = offset;
+        this.fileBytes = disk.size(Segments.name(segment));
+        this.oldSegments = new ArrayDeque<>(Segments.sizes(disk).headMap(segment).keySet());
+        // After a loss, the file may not even reach the last frame that the state file names.
+        this.isSegmentOver = fileBytes < offset;
     }
 
-    public Frame append(List<JournalRecord> records) throws IOException {
-        if (offset >= options.segmentBytes()) {
-            startNextSegment();
+    /** @param saved the last frame that a durable state file covers. Segments before its own may be reused */
+    public Frame append(List<JournalRecord> records, FrameHeader saved) throws IOException {
+        if (isSegmentOver || offset >= options.segmentBytes()) {
+            startNextSegment(Segments.segmentOf(saved.position()));
         }
         Frame frame = encode(records);
         int frameBytes = frame.header().frameBytes();
@@ -77,13 +84,21 @@ public final class JournalWriter {
         }
     }
 
-    /** The last file is always an empty one, so recovery can tell when the newest data has gone missing. */
-    private void startNextSegment() throws IOException {
-        disk.create(Segments.name(segment + 2));
+    /**
+     * The last file always has no frame of its own, so recovery can tell when the newest data has gone missing. It is an
+     * old segment if one is free: writing over blocks that exist is quicker to sync, and old frames name old positions.
+     */
+    private void startNextSegment(int firstNeeded) throws IOException {
+        if (!oldSegments.isEmpty() && oldSegments.getFirst() < firstNeeded) {
+            disk.rename(Segments.name(oldSegments.removeFirst()), Segments.name(segment + 2));
+        } else {
+            disk.create(Segments.name(segment + 2));
+        }
         disk.syncFolder();
-        segment++;
+        oldSegments.add(segment++);
         offset = 0;
-        fileBytes = 0;
+        fileBytes = disk.size(Segments.name(segment));
+        isSegmentOver = false;
     }
 
     private Frame encode(List<JournalRecord> records) {

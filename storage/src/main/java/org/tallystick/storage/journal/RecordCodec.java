@@ -23,9 +23,6 @@ public final class RecordCodec {
     /** How much longer a held batch's record is than the batch. */
     public static final int HELD_OVERHEAD_BYTES = TYPE_BYTES + Checksums.BYTES;
 
-    /** Far above any real record; it bounds what a wrong index entry can make a reader allocate. */
-    private static final int MAX_RECORD_BYTES = 32 * Limits.MIB;
-
     private static final int HELD = 1;
     private static final int PROVEN = 2;
     private static final int ADOPTED = 3;
@@ -85,16 +82,10 @@ public final class RecordCodec {
     }
 
     /** Reads one batch or proof back, and throws {@link MalformedException} if it is not as it was written. */
-    public static JournalRecord readAt(Disk disk, Extent extent) throws IOException {
-        MalformedException.require(
-                extent.position() >= 0
-                        && Segments.offsetOf(extent.position()) >= 0
-                        && extent.length() >= 0
-                        && extent.length() <= MAX_RECORD_BYTES,
-                "no record can lie there");
+    public static byte[] readBytes(Disk disk, Extent extent) throws IOException {
         byte[] bytes = Segments.read(disk, extent.position(), extent.length());
         MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
-        return ByteReader.decode(bytes, RecordCodec::read);
+        return bytes;
     }
 
     private static JournalRecord readProven(ByteReader in) {

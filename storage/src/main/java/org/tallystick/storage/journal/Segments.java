@@ -5,17 +5,16 @@ import java.nio.ByteBuffer;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.NumberedFiles;
 
 /** Names the journal's files. A position is a segment's number and an offset in it, in one long that sorts in order. */
 public final class Segments {
-    private static final String PREFIX = "journal-";
-    private static final Pattern NAME = Pattern.compile(PREFIX + "[01][0-9]{9}");
+    private static final NumberedFiles NAMES = new NumberedFiles("journal-", 10);
 
     private Segments() {}
 
     public static String name(int segment) {
-        String digits = Integer.toString(segment);
-        return PREFIX + "0".repeat(10 - digits.length()) + digits;
+        return NAMES.name(segment);
     }
 
     public static long position(int segment, int offset) {
@@ -41,10 +40,8 @@ public final class Segments {
     /** The size of each segment that exists, by number. */
     static TreeMap<Integer, Long> sizes(Disk disk) throws IOException {
         var sizes = new TreeMap<Integer, Long>();
-        for (String file : disk.list()) {
-            if (NAME.matcher(file).matches()) {
-                sizes.put(Integer.parseInt(file.substring(PREFIX.length())), disk.size(file));
-            }
+        for (long segment : NAMES.list(disk)) {
+            sizes.put(Math.toIntExact(segment), disk.size(NAMES.name(segment)));
         }
         return sizes;
     }

@@ -1,4 +1,4 @@
-package org.tallystick.storage.index;
+package org.tallystick.storage.state;
 
 import java.util.function.Supplier;
 import org.tallystick.ledger.proof.Leaf;

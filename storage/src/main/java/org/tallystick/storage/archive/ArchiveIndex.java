@@ -1,0 +1,154 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.journal.Checksums;
+
+/** The archive's use of the key-value store. A key is a letter and big-endian numbers; a value ends in a checksum of both. */
+final class ArchiveIndex {
+    /** By partition, last height and file, the newest file first: a {@link BlockEntry}. */
+    private static final char BLOCKS = 'B';
+
+    /** By the end of its lifetime, and its number: a file's {@link Inventory}. */
+    private static final char FILES = 'F';
+
+    /** The number above those of all the files that are indexed. */
+    private static final char NEXT_FILE = 'N';
+
+    /** How far the scrub has come. */
+    private static final char SCRUB = 'S';
+
+    private final KeyValueStore store;
+
+    /** A file's place in the order of expiry. */
+    record FileKey(long endMillis, long file) {
+        static final FileKey FIRST = new FileKey(0, 0);
+
+        FileKey next() {
+            return new FileKey(endMillis, file + 1);
+        }
+
+        private byte[] bytes() {
+            return key(FILES).i64(endMillis).i64(file).toArray();
+        }
+    }
+
+    ArchiveIndex(KeyValueStore store) {
+        this.store = store;
+    }
+
+    long nextFile() throws IOException {
+        return get(key(NEXT_FILE).toArray(), ByteReader::u64).orElse(0L);
+    }
+
+    void add(HistoryFile file, long nextFile) throws IOException {
+        var entries = new ArrayList<KeyValueStore.Entry>(file.blocks().size() + 2);
+        file.blocks().forEach(block -> entries.add(entry(blockKey(block.partition(), block.lastHeight(), file.number()), block)));
+        entries.add(entry(new FileKey(file.lifetime().endMillis(), file.number()).bytes(), Inventory.of(file)));
+        entries.add(entry(key(NEXT_FILE).toArray(), out -> out.i64(nextFile)));
+        store.write(entries);
+    }
+
+    void remove(FileKey file, List<Inventory.Item> blocks) throws IOException {
+        var entries = new ArrayList<KeyValueStore.Entry>(blocks.size() + 1);
+        blocks.forEach(block -> entries.add(KeyValueStore.Entry.removing(blockKey(block.partition(), block.lastHeight(), file.file()))));
+        entries.add(KeyValueStore.Entry.removing(file.bytes()));
+        store.write(entries);
+    }
+
+    /** Up to {@code limit} blocks that hold a height. Repairs and crashes can leave several. Damaged entries are passed over. */
+    List<BlockEntry> holding(int partition, long height, Predicate<BlockEntry> isUsable, int limit) throws IOException {
+        byte[] end = blockKey(partition, height + Limits.MAX_RANGE_BATCHES - 1, 0);
+        var found = new ArrayList<BlockEntry>(1);
+        store.scan(blockKey(partition, height, Long.MAX_VALUE), (key, value) -> {
+            if (Arrays.compareUnsigned(key, end) > 0) {
+                return false;
+            }
+            intact(key, value, BlockEntry::read)
+                    .filter(block -> block.partition() == partition && block.start().parent().height() < height && height <= block.lastHeight())
+                    .filter(isUsable).ifPresent(found::add);
+            return found.size() < limit;
+        });
+        return found;
+    }
+
+    Optional<BlockEntry> block(long file, Inventory.Item item) throws IOException {
+        return get(blockKey(item.partition(), item.lastHeight(), file), BlockEntry::read);
+    }
+
+    Optional<FileKey> fileFrom(FileKey from) throws IOException {
+        return ceiling(from.bytes()).filter(entry -> entry.key()[0] == FILES)
+                .map(entry -> ByteBuffer.wrap(entry.key())).map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
+    }
+
+    Optional<Inventory> inventory(FileKey file) throws IOException {
+        return get(file.bytes(), Inventory::read);
+    }
+
+    <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {
+        return get(key(SCRUB).toArray(), read);
+    }
+
+    void saveScrubPosition(Encodable position) throws IOException {
+        store.write(List.of(entry(key(SCRUB).toArray(), position)));
+    }
+
+    /** Empty if the value is missing or damaged. */
+    private <T> Optional<T> get(byte[] key, Function<ByteReader, T> read) throws IOException {
+        return ceiling(key).filter(entry -> Arrays.equals(entry.key(), key)).flatMap(entry -> intact(key, Objects.requireNonNull(entry.value()), read));
+    }
+
+    private Optional<KeyValueStore.Entry> ceiling(byte[] from) throws IOException {
+        var found = new ArrayList<KeyValueStore.Entry>(1);
+        store.scan(from, (key, value) -> !found.add(new KeyValueStore.Entry(key, value)));
+        return found.stream().findFirst();
+    }
+
+    private static ByteWriter key(char table) {
+        return new ByteWriter(21).u8(table);
+    }
+
+    private static byte[] blockKey(int partition, long lastHeight, long file) {
+        return key(BLOCKS).u32(partition).i64(lastHeight).i64(Long.MAX_VALUE - file).toArray();
+    }
+
+    private static KeyValueStore.Entry entry(byte[] key, Encodable value) {
+        var out = new ByteWriter(Limits.KIB).put(value);
+        byte[] sealed = Arrays.copyOf(out.array(), out.size() + Checksums.BYTES);
+        ByteBuffer.wrap(sealed).putInt(out.size(), checksum(key, sealed, out.size()));
+        return new KeyValueStore.Entry(key, sealed);
+    }
+
+    private static <T> Optional<T> intact(byte[] key, byte[] value, Function<ByteReader, T> read) {
+        int length = value.length - Checksums.BYTES;
+        if (length < 0 || ByteBuffer.wrap(value).getInt(length) != checksum(key, value, length)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(ByteReader.decode(ByteBuffer.wrap(value, 0, length), read));
+        } catch (MalformedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static int checksum(byte[] key, byte[] value, int length) {
+        var crc = new CRC32C();
+        crc.update(key);
+        crc.update(value, 0, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,26 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import org.tallystick.ledger.log.Retention;
+
+/**
+ * A block on its way into the archive.
+ *
+ * @param lastTimeMillis the time of its last batch
+ */
+public record Arrival(BlockStart start, int batchCount, long lastTimeMillis, Retention retention, Source source) {
+    /** Gives the block's bytes, or throws {@link MalformedException} if they are damaged. */
+    public interface Source {
+        Piece read() throws IOException;
+    }
+
+    /**
+     * Blocks of one class share a file, as they will expire at about the same time. Ages within a fifth or so of each
+     * other are one class, so that a thousand different settings do not make a thousand files.
+     */
+    int retentionClass() {
+        int doublings = Long.SIZE - Long.numberOfLeadingZeros(retention.millis());
+        int leadingBits = (int) (retention.millis() >>> (doublings - 3));
+        return (doublings << 3 | leadingBits) << 1 | (retention.bytes() == Retention.UNLIMITED ? 0 : 1);
+    }
+}

@@ -1,0 +1,48 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.NumberedFiles;
+import org.tallystick.storage.device.SealedFile;
+
+/** A history file's directory, which is its footer. The index can be rebuilt from these. */
+record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
+    static final NumberedFiles NAMES = new NumberedFiles("history-", 12);
+
+    static HistoryFile read(Disk disk, long number) throws IOException {
+        HistoryFile file = ByteReader.decode(SealedFile.readFooter(disk, NAMES.name(number)),
+                in -> new HistoryFile(number, Lifetime.read(in), in.list(Integer.MAX_VALUE, BlockEntry::read)));
+        MalformedException.require(file.blocks.stream().allMatch(block -> block.file() == number), "the file has been renamed");
+        return file;
+    }
+
+    static final class Writer {
+        private final long number;
+        private final SealedFile file;
+        private final List<BlockEntry> blocks = new ArrayList<>();
+
+        Writer(Disk disk, long number) throws IOException {
+            this.number = number;
+            this.file = new SealedFile(disk, NAMES.name(number));
+        }
+
+        void add(BlockStart start, int batchCount, int batchBytes, ByteWriter block) throws IOException {
+            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), block.size()));
+            file.append(block);
+        }
+
+        HistoryFile seal(Lifetime lifetime) throws IOException {
+            file.appendToFooter(out -> out.put(lifetime).u32(blocks.size()));
+            for (BlockEntry block : blocks) {
+                file.appendToFooter(block);
+            }
+            file.seal();
+            return new HistoryFile(number, lifetime, blocks);
+        }
+    }
+}

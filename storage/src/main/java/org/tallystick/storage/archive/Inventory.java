@@ -1,0 +1,30 @@
+package org.tallystick.storage.archive;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/** Just enough about a history file to tell how much of it is still needed. */
+record Inventory(long file, Lifetime lifetime, List<Item> items) implements Encodable {
+    record Item(int partition, long lastHeight, int length) implements Encodable {
+        @Override
+        public void write(ByteWriter out) {
+            out.u32(partition).i64(lastHeight).u32(length);
+        }
+    }
+
+    static Inventory of(HistoryFile file) {
+        return new Inventory(file.number(), file.lifetime(),
+                file.blocks().stream().map(block -> new Item(block.partition(), block.lastHeight(), block.length())).toList());
+    }
+
+    static Inventory read(ByteReader in) {
+        return new Inventory(in.u64(), Lifetime.read(in), in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u32())));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.i64(file).put(lifetime).list(items);
+    }
+}

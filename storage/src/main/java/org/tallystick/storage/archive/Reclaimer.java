@@ -1,0 +1,107 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+
+/**
+ * Deletes history files whose blocks are all trimmed. Where a few blocks would keep a large file alive, as those of a
+ * quiet partition with a limit by size do, it moves them to a new file first.
+ */
+final class Reclaimer {
+    /** How many files that are still needed one run looks at, among those due first and again among all the rest. */
+    private static final int LOOKS = 4;
+
+    private final Disk disk;
+    private final ArchiveIndex index;
+    private final Archive archive;
+    private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
+
+    Reclaimer(Disk disk, ArchiveIndex index, Archive archive) {
+        this.disk = disk;
+        this.index = index;
+        this.archive = archive;
+    }
+
+    void run(TrimPoints trimmed) throws IOException {
+        // Age takes the files that are due first. Size, and a jump to a peer's trim point, may take any.
+        ArchiveIndex.FileKey afterDue = sweep(ArchiveIndex.FileKey.FIRST, trimmed);
+        roving = sweep(roving.equals(ArchiveIndex.FileKey.FIRST) ? afterDue : roving, trimmed);
+    }
+
+    /** Returns where to go on: the first file again, once it has seen the last. */
+    private ArchiveIndex.FileKey sweep(ArchiveIndex.FileKey from, TrimPoints trimmed) throws IOException {
+        ArchiveIndex.FileKey next = from;
+        for (int kept = 0; kept < LOOKS; ) {
+            Optional<ArchiveIndex.FileKey> file = index.fileFrom(next);
+            if (file.isEmpty()) {
+                return ArchiveIndex.FileKey.FIRST;
+            }
+            kept += free(file.get(), trimmed) ? 0 : 1;
+            next = file.get().next();
+        }
+        return next;
+    }
+
+    private boolean free(ArchiveIndex.FileKey key, TrimPoints trimmed) throws IOException {
+        Inventory file = index.inventory(key).or(() -> directoryOf(key.file()).map(Inventory::of)).orElse(null);
+        if (file == null) {
+            return false;
+        }
+        List<Inventory.Item> needed = file.items().stream().filter(block -> block.lastHeight() > trimmed.startHeight(block.partition())).toList();
+        if (!needed.isEmpty()) {
+            int worthMovingAt = trimmed.newestMillis() < file.lifetime().dyingFromMillis() ? 2 : 16;
+            if (needed.size() == file.items().size() || bytes(needed) * worthMovingAt > bytes(file.items()) || !move(key.file(), needed, file.lifetime())) {
+                return false;
+            }
+        }
+        // The file goes first: an entry without its file is tidied up next time, but a file without its entry would stay.
+        if (exists(key.file())) {
+            disk.delete(HistoryFile.NAMES.name(key.file()));
+            disk.syncFolder();
+        }
+        index.remove(key, file.items());
+        return true;
+    }
+
+    private boolean move(long from, List<Inventory.Item> needed, Lifetime lifetime) throws IOException {
+        var blocks = new ArrayList<BlockEntry>();
+        for (Inventory.Item item : needed) {
+            index.block(from, item).ifPresent(blocks::add);
+        }
+        if (blocks.size() < needed.size() || !exists(from)) {
+            return false;
+        }
+        HistoryFile.Writer file = archive.newFile();
+        var bytes = new ByteWriter();
+        for (BlockEntry block : blocks) {
+            file.add(block.start(), block.batchCount(), block.batchBytes(), bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
+        }
+        archive.adopt(file.seal(lifetime));
+        return true;
+    }
+
+    private Optional<HistoryFile> directoryOf(long file) {
+        try {
+            return Optional.of(HistoryFile.read(disk, file));
+        } catch (IOException | MalformedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean exists(long file) {
+        try {
+            return disk.size(HistoryFile.NAMES.name(file)) >= 0;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static long bytes(List<Inventory.Item> blocks) {
+        return blocks.stream().mapToLong(Inventory.Item::length).sum();
+    }
+}

@@ -1,0 +1,46 @@
+package org.tallystick.storage.archive;
+
+import java.util.Arrays;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+
+/** Numbers that are usually small, seven bits to a byte. */
+public final class VarLongs {
+    private VarLongs() {}
+
+    public static void write(ByteWriter out, long value) {
+        long rest = value;
+        for (; rest >>> 7 != 0; rest >>>= 7) {
+            out.u8((int) (rest & 0x7f) | 0x80);
+        }
+        out.u8((int) rest);
+    }
+
+    public static long read(ByteReader in) {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = in.u8();
+            value |= (long) (next & 0x7f) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedException("a number is too long");
+    }
+
+    public static void writeAll(ByteWriter out, long[] values) {
+        out.u32(values.length);
+        for (long value : values) {
+            write(out, value);
+        }
+    }
+
+    public static long[] readAll(ByteReader in) {
+        int count = in.u32();
+        MalformedException.require(count <= in.remaining(), "the input ends too early");
+        long[] values = new long[count];
+        Arrays.setAll(values, _ -> read(in));
+        return values;
+    }
+}

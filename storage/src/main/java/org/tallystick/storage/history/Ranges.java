@@ -1,0 +1,83 @@
+package org.tallystick.storage.history;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.storage.BatchLocation;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.Piece;
+import org.tallystick.storage.state.LogBounds;
+
+/** Puts ranges together from blocks. Nothing that fails a check is returned. */
+public final class Ranges {
+    private final Blocks blocks;
+
+    public Ranges(Blocks blocks) {
+        this.blocks = blocks;
+    }
+
+    public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
+        try {
+            return gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes).map(Piece::decode);
+        } catch (MalformedException e) {
+            throw Blocks.damaged(partition, afterHeight + 1, e);
+        }
+    }
+
+    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return gather(partition, afterHeight, untilHeight, softLimitBytes).map(piece -> {
+            int batchBytes = piece.batchBytes();
+            var out = new ByteWriter(Integer.BYTES + batchBytes + piece.certificate().remaining());
+            piece.writeTo(out.u32(piece.batches().size()));
+            return new EncodedRange(out.array(), afterHeight + piece.batches().size(), batchBytes);
+        });
+    }
+
+    public Optional<BatchLocation> locate(int partition, long height) {
+        try {
+            return blocks.memory.bounds(partition).holds(height) ? blocks.use(partition, height, block -> block.locate(height)) : Optional.empty();
+        } catch (Blocks.TrimmedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Piece> gather(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        LogBounds bounds = blocks.memory.bounds(partition);
+        var batches = new ArrayList<ByteBuffer>();
+        long bytesLeft = Math.min(softLimitBytes, Limits.MAX_RANGE_BYTES);
+        Piece last = null;
+        for (long reached = afterHeight; bounds.holds(reached + 1); reached = afterHeight + batches.size()) {
+            var room = new Block.Room(bytesLeft, Limits.MAX_RANGE_BATCHES - batches.size(), untilHeight, last == null);
+            Piece next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1)) ? piece(partition, reached, room) : null;
+            if (next == null) {
+                break;
+            }
+            batches.addAll(next.batches());
+            bytesLeft -= next.batchBytes();
+            last = next;
+        }
+        return last == null ? Optional.empty() : Optional.of(new Piece(batches, last.certificate()));
+    }
+
+    private @Nullable Piece piece(int partition, long afterHeight, Block.Room room) {
+        try {
+            return blocks.use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room))).orElse(null);
+        } catch (Blocks.TrimmedException e) {
+            return null;
+        } catch (DamagedHistoryException e) {
+            if (room.needsSome()) {
+                throw e;
+            }
+            // What came before is good. The reader hears of the damage when it asks for more.
+            return null;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Reading the certified log, wherever its blocks lie; and finding and repairing damage to it. */
+package org.tallystick.storage.history;

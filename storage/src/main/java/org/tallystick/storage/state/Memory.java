@@ -1,0 +1,167 @@
+package org.tallystick.storage.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.archive.Arrival;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.TrimPoints;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.Frame;
+import org.tallystick.storage.journal.FrameHeader;
+
+/**
+ * Takes synced frames and answers for their sum. Thread-safe. Adding a frame only queues it, and every question first
+ * applies the queue, so answers are never stale and the appending thread never waits for a reader.
+ */
+public final class Memory implements TrimPoints {
+    private final JournalState state;
+    private final RecordReader records;
+    private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
+
+    /** Unlike the queue's length, it counts a frame that is being applied. */
+    private final AtomicInteger unapplied = new AtomicInteger();
+
+    private final Object checkpointing = new Object();
+    private volatile FrameHeader saved;
+    private boolean isSaveUnfinished;
+
+    /** Where a publisher stands in a partition. */
+    public record Publisher(int row, long nextSequence, long lastHeight) {}
+
+    public Memory(Disk disk, Roster roster, int blockBytes, StateImage image) {
+        state = new JournalState(roster, blockBytes, image);
+        records = new RecordReader(disk);
+        saved = image.lastFrame();
+    }
+
+    /** The caller bounds the queue, by calling {@link #catchUp}. */
+    public void add(Frame frame) {
+        unapplied.incrementAndGet();
+        queue.add(frame);
+    }
+
+    public void catchUp() {
+        if (unapplied.get() == 0) {
+            return;
+        }
+        synchronized (state) {
+            for (Frame frame = queue.poll(); frame != null; frame = queue.poll()) {
+                state.apply(frame);
+                unapplied.decrementAndGet();
+            }
+        }
+    }
+
+    /** The journal is not needed up to the end of this frame. */
+    public FrameHeader lastSavedFrame() {
+        return saved;
+    }
+
+    /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
+    public void checkpoint(Archive archive, StateFiles files) throws IOException {
+        synchronized (checkpointing) {
+            if (isSaveUnfinished) {
+                throw new IOException("an earlier checkpoint failed, and a failed sync is never retried");
+            }
+            catchUp();
+            var arrivals = new ArrayList<Arrival>();
+            StateImage image;
+            synchronized (state) {
+                if (state.lastFrame().equals(saved)) {
+                    return;
+                }
+                image = state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention)));
+            }
+            isSaveUnfinished = true;
+            archive.add(arrivals);
+            // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
+            files.save(image);
+            isSaveUnfinished = false;
+            synchronized (state) {
+                image.partitions.forEach(partition -> partitionOf(partition.partition()).log.onArchivedUpTo(partition.log().bounds().head().height()));
+            }
+            saved = image.lastFrame();
+        }
+    }
+
+    public RecoveredState recovered() {
+        catchUp();
+        synchronized (state) {
+            return state.recovered();
+        }
+    }
+
+    public LogBounds bounds(int partition) {
+        catchUp();
+        PartitionState known = state.partitions.get(partition);
+        return known == null ? LogBounds.empty(state.genesis(Math.max(0, partition))) : known.log.bounds();
+    }
+
+    /** As of the frames applied so far, which is never ahead of the disk. */
+    @Override
+    public long startHeight(int partition) {
+        PartitionState known = state.partitions.get(partition);
+        return known == null ? 0 : known.log.bounds().start().height();
+    }
+
+    @Override
+    public long newestMillis() {
+        return state.newestCheckpointMillis;
+    }
+
+    /** How much has been trimmed since this start. */
+    public long trimmedBytes() {
+        return state.trimmedBytes;
+    }
+
+    /** The partitions that the journal mentions, in order. */
+    public List<Integer> partitions() {
+        catchUp();
+        return state.partitions.keySet().stream().sorted().toList();
+    }
+
+    /** A block leaves memory only once the archive has it. Like the rest below, this follows a look at the bounds. */
+    public Optional<Block> recentBlockHolding(int partition, long height) {
+        synchronized (state) {
+            return Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height)).map(block -> block.view(records));
+        }
+    }
+
+    public Optional<Publisher> publisher(int partition, PublisherId publisher) {
+        synchronized (state) {
+            SequenceTable table = partitionOf(partition).log.sequences();
+            int row = table.rowOf(state.publishers.find(publisher));
+            return row < 0 ? Optional.empty() : Optional.of(new Publisher(row, table.stateAt(row).nextSequence(), table.lastHeightAt(row)));
+        }
+    }
+
+    /** In the order of their rows. */
+    public List<PublisherId> publishers(int partition) {
+        synchronized (state) {
+            SequenceTable table = partitionOf(partition).log.sequences();
+            return IntStream.range(0, table.rows()).mapToObj(row -> state.publishers.named(table.publisherAt(row))).toList();
+        }
+    }
+
+    public Retention retention(int partition) {
+        synchronized (state) {
+            return state.catalog.retentionOf(partition);
+        }
+    }
+
+    private PartitionState partitionOf(int id) {
+        PartitionState known = state.partitions.get(id);
+        return known == null ? new PartitionState(PartitionImage.empty(state.genesis(Math.max(0, id)))) : known;
+    }
+}

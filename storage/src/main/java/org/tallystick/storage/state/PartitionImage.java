@@ -1,0 +1,33 @@
+package org.tallystick.storage.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** A partition as a state file holds it. It needs nothing from the journal, so held batches are there in full. */
+record PartitionImage(long view, long askedView, @Nullable Leaf prepared, @Nullable Leaf committed, @Nullable LockProof lock, List<Batch> held, CertifiedLog.Image log) implements Encodable {
+    static PartitionImage empty(ChainHead genesis) {
+        return new PartitionImage(0, 0, null, null, null, List.of(), CertifiedLog.Image.empty(genesis));
+    }
+
+    int partition() {
+        return log.bounds().head().partition();
+    }
+
+    static PartitionImage read(ByteReader in, int publishers) {
+        return new PartitionImage(in.i64(), in.i64(), in.optional(Leaf::read), in.optional(Leaf::read),
+                in.optional(_ -> LockProof.of(QuorumProof.read(in))), in.list(Integer.MAX_VALUE, Batch::read), CertifiedLog.Image.read(in, publishers));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.i64(view).i64(askedView).optional(prepared).optional(committed);
+        out.optional(lock == null ? null : lock.cut()).list(held).put(log);
+    }
+}

@@ -1,0 +1,65 @@
+package org.tallystick.storage.state;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.NumberedFiles;
+import org.tallystick.storage.device.SealedFile;
+import org.tallystick.storage.journal.FrameHeader;
+
+/** The last two state files, each named by the frame that it covers. The older is there in case the newer rots. */
+public final class StateFiles {
+    private static final NumberedFiles NAMES = new NumberedFiles("state-", 18);
+
+    private final Disk disk;
+    private final ArrayDeque<Long> kept;
+
+    /** Recovery must act on the loss that a damaged file implies before it removes the evidence. */
+    private final List<Long> damaged = new ArrayList<>();
+
+    public StateFiles(Disk disk) throws IOException {
+        this.disk = disk;
+        this.kept = new ArrayDeque<>(NAMES.list(disk));
+    }
+
+    public StateImage loadNewest(Consumer<String> notes) throws IOException {
+        while (!kept.isEmpty()) {
+            String file = NAMES.name(kept.getLast());
+            try {
+                return ByteReader.decode(SealedFile.readFooter(disk, file), StateImage::read);
+            } catch (MalformedException e) {
+                notes.accept(disk.describe(file) + " is damaged (" + e.getMessage() + "). The node starts from an earlier state.");
+                damaged.add(kept.removeLast());
+            }
+        }
+        return StateImage.EMPTY;
+    }
+
+    /** Whether a damaged file shows that the journal once went on after this frame. */
+    public boolean knowOfFramesAfter(FrameHeader last) {
+        return damaged.stream().anyMatch(sequence -> sequence > last.sequence());
+    }
+
+    public void deleteDamaged() throws IOException {
+        for (long sequence : damaged) {
+            disk.delete(NAMES.name(sequence));
+            disk.syncFolder();
+        }
+        damaged.clear();
+    }
+
+    void save(StateImage image) throws IOException {
+        var file = new SealedFile(disk, NAMES.name(image.lastFrame().sequence()));
+        image.writeTo(file);
+        file.seal();
+        kept.add(image.lastFrame().sequence());
+        while (kept.size() > 2) {
+            disk.delete(NAMES.name(kept.removeFirst()));
+        }
+    }
+}
