@@ -1,7 +1,6 @@
 package org.tallystick.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package org.tallystick.storage;
 
-
 /**
  * How far the scrub has come.
  *

@@ -72,7 +72,13 @@ public final class Store implements Journal, History, AutoCloseable {
     private @Nullable StorageException failure;
     private volatile boolean isClosed;
 
-    private Store(Disk disk, KeyValueStore index, Recovery.Outcome outcome, StoreOptions options, Executor background, Consumer<String> notes) {
+    private Store(
+            Disk disk,
+            KeyValueStore index,
+            Recovery.Outcome outcome,
+            StoreOptions options,
+            Executor background,
+            Consumer<String> notes) {
         this.disk = disk;
         this.index = index;
         this.options = options;
@@ -101,8 +107,14 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param notes takes what an operator should know, such as damage found
      * @throws StorageException if the folder is another node's or version's, or cannot be written
      */
-    public static Store open(Disk disk, KeyValueStore index, Seat seat, StoreOptions options, Executor background,
-            RandomGenerator random, Consumer<String> notes) {
+    public static Store open(
+            Disk disk,
+            KeyValueStore index,
+            Seat seat,
+            StoreOptions options,
+            Executor background,
+            RandomGenerator random,
+            Consumer<String> notes) {
         try {
             var recovery = new Recovery(disk, Stamp.claim(disk, seat, random), options, notes);
             return new Store(disk, index, recovery.run(seat.roster(), index), options, background, notes);
@@ -148,7 +160,9 @@ public final class Store implements Journal, History, AutoCloseable {
     public DiskSpace diskSpace() {
         reclaiming.schedule();
         long free = freeBytes();
-        return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : free < 2 * options.reserveBytes() ? DiskSpace.LOW : DiskSpace.ENOUGH;
+        return free < options.reserveBytes()
+                ? DiskSpace.EXHAUSTED
+                : free < 2 * options.reserveBytes() ? DiskSpace.LOW : DiskSpace.ENOUGH;
     }
 
     public long freeBytes() {
@@ -254,7 +268,8 @@ public final class Store implements Journal, History, AutoCloseable {
             return;
         }
         isClosed = true;
-        try (disk; index) {
+        try (disk;
+                index) {
             if (failure == null) {
                 checkpoint.run();
             }

@@ -12,13 +12,18 @@ import org.tallystick.storage.device.Disk;
  * @param checkpointBytes how much journal is moved to the archive at a time; a restart replays twice this at most
  */
 public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes) {
-    public static final StoreOptions DEFAULT = new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
+    public static final StoreOptions DEFAULT =
+            new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
 
     /** For tests and simulations: a short run goes through many segments and checkpoints. */
-    public static final StoreOptions TINY = new StoreOptions(Disk.SECTOR_BYTES, 32 * Limits.KIB, 8 * Limits.KIB, 48 * Limits.KIB);
+    public static final StoreOptions TINY =
+            new StoreOptions(Disk.SECTOR_BYTES, 32 * Limits.KIB, 8 * Limits.KIB, 48 * Limits.KIB);
 
     public StoreOptions {
-        if (blockBytes <= 0 || blockBytes % Disk.SECTOR_BYTES != 0 || prewriteBytes < 0 || prewriteBytes % blockBytes != 0) {
+        if (blockBytes <= 0
+                || blockBytes % Disk.SECTOR_BYTES != 0
+                || prewriteBytes < 0
+                || prewriteBytes % blockBytes != 0) {
             throw new IllegalArgumentException("A block must be whole sectors, and a pre-write whole blocks");
         }
         if (Math.min(segmentBytes, checkpointBytes) < Limits.KIB || Math.max(segmentBytes, checkpointBytes) > 1 << 29) {

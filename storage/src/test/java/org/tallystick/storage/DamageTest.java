@@ -1,5 +1,8 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,8 +22,6 @@ import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 import org.tallystick.storage.journal.Stamp;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class DamageTest {
     private static final StoreOptions NO_CHECKPOINTS = new StoreOptions(512, 8192, 8192, Limits.MIB);
@@ -132,7 +133,9 @@ class DamageTest {
         var imitation = ByteBuffer.allocate(8192);
         other.disk.read(Segments.name(0), 0, imitation);
         // The message is placed so that each of the other journal's frames lies at exactly its own position.
-        int valueStart = FrameHeader.BYTES + RecordCodec.TYPE_BYTES + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
+        int valueStart = FrameHeader.BYTES
+                + RecordCodec.TYPE_BYTES
+                + new Traffic().batch(1, 0, new byte[0]).sizeBytes();
         Batch batch = traffic.batch(1, 0, Arrays.copyOfRange(imitation.array(), valueStart, 8192));
         machine.run(List.of(List.of(new JournalRecord.Held(batch))));
         var written = ByteBuffer.allocate(4096);
@@ -153,7 +156,9 @@ class DamageTest {
         Store store = machine.run(traffic.messages(1, 1));
 
         assertThat(store.recovered().hasAmnesia()).isFalse();
-        assertThatThrownBy(() -> store.read(1, 6, 1)).isInstanceOf(DamagedHistoryException.class).hasMessageContainingAll("height 7", place.file(), "byte ");
+        assertThatThrownBy(() -> store.read(1, 6, 1))
+                .isInstanceOf(DamagedHistoryException.class)
+                .hasMessageContainingAll("height 7", place.file(), "byte ");
         assertThat(store.damage()).containsExactly(new Height(1, 6));
         assertThat(store.read(1, 0, Limits.MIB).orElseThrow().last().height()).isEqualTo(6);
         assertThat(store.read(1, 7, Limits.MIB).orElseThrow().last().height()).isEqualTo(31);
@@ -165,7 +170,8 @@ class DamageTest {
         Store store = machine.run(traffic.messages(1, 2));
         assertEveryFlipIsCaughtOrHarmless(store, Segments.name(0), 1300, 2);
         store.close();
-        assertEveryFlipIsCaughtOrHarmless(machine.start(), machine.files("history-").getFirst(), 1300, 1);
+        assertEveryFlipIsCaughtOrHarmless(
+                machine.start(), machine.files("history-").getFirst(), 1300, 1);
     }
 
     @Test
@@ -181,7 +187,8 @@ class DamageTest {
     @Test
     void aBatchHeldForLongerThanTheJournalLastsCanStillBeCertified() {
         List<JournalRecord> slow = traffic.messages(1, 1).getFirst();
-        Store store = machine.run(Stream.concat(Stream.of(slow.subList(0, 1)), traffic.messages(2, 60).stream()).toList());
+        Store store = machine.run(Stream.concat(Stream.of(slow.subList(0, 1)), traffic.messages(2, 60).stream())
+                .toList());
         assertThat(machine.files("journal-")).doesNotContain(Segments.name(0));
 
         store.appendAndSync(slow.subList(1, slow.size()));
@@ -212,9 +219,13 @@ class DamageTest {
         }
         machine.disk.flipBit(Stamp.FILE, 50);
         machine.disk.flipBit(Stamp.FILE, 4096 + 50);
-        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is damaged");
+        assertThatThrownBy(machine::start)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("stamp is damaged");
         machine.disk.delete(Stamp.FILE);
-        assertThatThrownBy(machine::start).isInstanceOf(StorageException.class).hasMessageContaining("stamp is missing");
+        assertThatThrownBy(machine::start)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("stamp is missing");
     }
 
     private void assertEveryFlipIsCaughtOrHarmless(Store store, String file, int bytes, int share) throws IOException {

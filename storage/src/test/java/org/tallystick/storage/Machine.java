@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.message.Height;
 import java.util.Random;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Height;
 
 /** A store on memory devices, with the verbs that the tests are told in. */
 final class Machine {

@@ -1,5 +1,7 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -21,7 +23,6 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What {@link JournalRecord}'s documentation says, written as plainly as possible. */
 final class Model {
@@ -35,9 +36,15 @@ final class Model {
         final Map<Digest, Batch> held = new LinkedHashMap<>();
         long view;
         long askedView;
-        @Nullable Leaf prepared;
-        @Nullable Leaf committed;
-        @Nullable QuorumProof lock;
+
+        @Nullable
+        Leaf prepared;
+
+        @Nullable
+        Leaf committed;
+
+        @Nullable
+        QuorumProof lock;
 
         Partition(int id) {
             log = new ModelLog(id);
@@ -46,7 +53,9 @@ final class Model {
         /** The held batches from the log's end up to this one, or none if they do not follow the log. */
         List<Batch> chainTo(Digest hash) {
             var chain = new ArrayList<Batch>();
-            for (Batch batch = held.get(hash); batch != null; batch = held.get(batch.header().parent())) {
+            for (Batch batch = held.get(hash);
+                    batch != null;
+                    batch = held.get(batch.header().parent())) {
                 chain.addFirst(batch);
             }
             return !chain.isEmpty() && log.head().isFollowedBy(chain.getFirst().header()) ? chain : List.of();
@@ -65,12 +74,15 @@ final class Model {
 
     void apply(JournalRecord record) {
         switch (record) {
-            case JournalRecord.Held(Batch batch) -> partition(batch.partition()).held.put(batch.hash(), batch);
+            case JournalRecord.Held(Batch batch) ->
+                partition(batch.partition()).held.put(batch.hash(), batch);
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
-            case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
+            case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
+                indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof);
-            case JournalRecord.Skipped(LogStart start) -> partition(start.trim().partition()).log.skipTo(start);
+            case JournalRecord.Skipped(LogStart start) ->
+                partition(start.trim().partition()).log.skipTo(start);
             case JournalRecord.View(int id, long view, long askedView) -> {
                 partition(id).view = view;
                 partition(id).askedView = askedView;
@@ -79,7 +91,10 @@ final class Model {
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
         }
-        partitions.values().forEach(partition -> partition.held.values().removeIf(batch -> batch.height() <= partition.log.height()));
+        partitions
+                .values()
+                .forEach(partition ->
+                        partition.held.values().removeIf(batch -> batch.height() <= partition.log.height()));
     }
 
     private void prove(QuorumProof proof) {
@@ -91,7 +106,10 @@ final class Model {
         if (proof.phase() == Phase.ATTEST && !chain.isEmpty()) {
             partition.log.batches.addAll(chain);
             partition.log.certificates.put(proof.leaf().height(), proof);
-            partition.held.values().removeIf(batch -> batch.height() <= proof.leaf().height());
+            partition
+                    .held
+                    .values()
+                    .removeIf(batch -> batch.height() <= proof.leaf().height());
         }
     }
 
@@ -99,15 +117,26 @@ final class Model {
         assertThat(state.counter()).isEqualTo(counter);
         assertThat(state.hasAmnesia()).as("amnesia").isEqualTo(hasAmnesia);
         assertThat(state.witnessed()).containsExactlyElementsOf(witnessed.values());
-        assertThat(hashes(state.governance())).isEqualTo(hashes(partitions.getOrDefault(0, new Partition(0)).log.batches));
-        assertThat(state.partitions().stream().map(RecoveredPartition::partition)).containsExactlyElementsOf(partitions.keySet());
+        assertThat(hashes(state.governance()))
+                .isEqualTo(hashes(partitions.getOrDefault(0, new Partition(0)).log.batches));
+        assertThat(state.partitions().stream().map(RecoveredPartition::partition))
+                .containsExactlyElementsOf(partitions.keySet());
         for (RecoveredPartition actual : state.partitions()) {
             Partition expected = partition(actual.partition());
             long height = expected.log.height();
             assertThat(hashes(actual.held())).containsExactlyInAnyOrderElementsOf(expected.held.keySet());
-            assertThat(actual).isEqualTo(new RecoveredPartition(actual.partition(), expected.view, expected.askedView,
-                    height == 0 ? null : expected.log.head(), expected.log.sequencesAt(height), actual.held(),
-                    expected.prepared, expected.committed, expected.lock, height == 0 ? null : expected.log.summaryAt(height)));
+            assertThat(actual)
+                    .isEqualTo(new RecoveredPartition(
+                            actual.partition(),
+                            expected.view,
+                            expected.askedView,
+                            height == 0 ? null : expected.log.head(),
+                            expected.log.sequencesAt(height),
+                            actual.held(),
+                            expected.prepared,
+                            expected.committed,
+                            expected.lock,
+                            height == 0 ? null : expected.log.summaryAt(height)));
         }
     }
 

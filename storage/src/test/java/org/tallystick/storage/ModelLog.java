@@ -1,5 +1,7 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +28,6 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** One partition's certified log, kept whole. Everything is worked out from its first batch each time that it is asked. */
 final class ModelLog {
@@ -56,7 +57,9 @@ final class ModelLog {
     }
 
     ChainHead head() {
-        return !batches.isEmpty() ? batches.getLast().head() : base != null ? base.snapshot().head() : ChainHead.genesis(Samples.ROSTER.exchange(), partition);
+        return !batches.isEmpty()
+                ? batches.getLast().head()
+                : base != null ? base.snapshot().head() : ChainHead.genesis(Samples.ROSTER.exchange(), partition);
     }
 
     long height() {
@@ -64,7 +67,9 @@ final class ModelLog {
     }
 
     LogSummary summaryAt(long height) {
-        LogSummary summary = base != null ? LogSummary.at(base) : LogSummary.empty(ChainHead.genesis(Samples.ROSTER.exchange(), partition));
+        LogSummary summary = base != null
+                ? LogSummary.at(base)
+                : LogSummary.empty(ChainHead.genesis(Samples.ROSTER.exchange(), partition));
         upTo(height).forEach(batch -> summary.add(batch, retention, _ -> {}));
         return summary;
     }
@@ -72,19 +77,32 @@ final class ModelLog {
     Map<PublisherId, SequenceState> sequencesAt(long height) {
         var states = new LinkedHashMap<PublisherId, SequenceState>();
         if (base != null) {
-            base.sequences().forEach(entry -> states.put(entry.publisher(), new SequenceState(entry.session(), entry.nextSequence())));
+            base.sequences()
+                    .forEach(entry ->
+                            states.put(entry.publisher(), new SequenceState(entry.session(), entry.nextSequence())));
         }
-        upTo(height).forEach(batch -> batch.slices().forEach(slice -> states.put(slice.header().publisher(), SequenceState.after(slice.header()))));
+        upTo(height)
+                .forEach(batch -> batch.slices()
+                        .forEach(slice -> states.put(slice.header().publisher(), SequenceState.after(slice.header()))));
         return states;
     }
 
     List<SequenceEntry> entriesAt(long height) {
-        return sequencesAt(height).entrySet().stream().map(row -> new SequenceEntry(row.getKey(), row.getValue().session(), row.getValue().nextSequence())).toList();
+        return sequencesAt(height).entrySet().stream()
+                .map(row -> new SequenceEntry(
+                        row.getKey(), row.getValue().session(), row.getValue().nextSequence()))
+                .toList();
     }
 
     Batch checkpointAt(long timeMillis) {
         long time = Math.max(timeMillis, head().timeMillis());
-        return Batch.checkpointAfter(head(), 0, 0, time, 0, summaryAt(height()).checkpointAt(time, head(), new SequenceTree(entriesAt(height())), retention));
+        return Batch.checkpointAfter(
+                head(),
+                0,
+                0,
+                time,
+                0,
+                summaryAt(height()).checkpointAt(time, head(), new SequenceTree(entriesAt(height())), retention));
     }
 
     private List<Batch> upTo(long height) {
@@ -93,43 +111,63 @@ final class ModelLog {
 
     void assertServedBy(History history, Random random) {
         Snapshot start = summaryAt(height()).start();
-        List<Batch> kept = batches.stream().filter(batch -> batch.height() > start.height()).toList();
+        List<Batch> kept = batches.stream()
+                .filter(batch -> batch.height() > start.height())
+                .toList();
         assertThat(history.height(partition)).isEqualTo(height());
         assertThat(history.startHeight(partition)).isEqualTo(start.height());
         assertThat(history.read(partition, height(), 1)).isEmpty();
         assertThat(history.read(partition, start.height() - 1, 1)).isEmpty();
-        assertThat(history.heightOfOffset(partition, start.head().nextOffset() - 1)).isEmpty();
+        assertThat(history.heightOfOffset(partition, start.head().nextOffset() - 1))
+                .isEmpty();
         assertThat(history.heightOfOffset(partition, head().nextOffset())).isEmpty();
         assertThat(history.proveHistory(partition, start.height(), height())).isEmpty();
         for (Batch batch : kept) {
             assertRange(history, batch, kept, random.nextInt(6000));
             BatchHeader header = batch.header();
             if (header.recordCount() > 0) {
-                assertThat(history.heightOfOffset(partition, random.nextLong(header.firstOffset(), header.nextOffset()))).contains(batch.height());
+                assertThat(history.heightOfOffset(
+                                partition, random.nextLong(header.firstOffset(), header.nextOffset())))
+                        .contains(batch.height());
             }
             long time = header.timeMillis() + random.nextInt(-1, 2);
-            assertThat(history.heightOfTime(partition, time)).isEqualTo(kept.stream().filter(other -> other.header().timeMillis() >= time).map(Batch::height).findFirst());
+            assertThat(history.heightOfTime(partition, time))
+                    .isEqualTo(kept.stream()
+                            .filter(other -> other.header().timeMillis() >= time)
+                            .map(Batch::height)
+                            .findFirst());
         }
         for (int i = 0; i < Math.min(kept.size(), 8); i++) {
             Batch batch = kept.get(random.nextInt(kept.size()));
             long size = random.nextLong(batch.height(), height() + 1);
-            assertThat(history.proveHistory(partition, batch.height(), size).orElseThrow().rootFrom(batch.hash())).isEqualTo(summaryAt(size).history().root());
+            assertThat(history.proveHistory(partition, batch.height(), size)
+                            .orElseThrow()
+                            .rootFrom(batch.hash()))
+                    .isEqualTo(summaryAt(size).history().root());
         }
         assertSequences(history, start.height(), random);
         assertTrimPoint(history, start);
     }
 
     private void assertRange(History history, Batch first, List<Batch> kept, int softLimit) {
-        CertifiedRange range = history.read(partition, first.height() - 1, softLimit).orElseThrow();
+        CertifiedRange range =
+                history.read(partition, first.height() - 1, softLimit).orElseThrow();
         int from = kept.indexOf(first);
-        assertThat(Model.hashes(range.batches())).isEqualTo(Model.hashes(kept.subList(from, from + range.batches().size())));
+        assertThat(Model.hashes(range.batches()))
+                .isEqualTo(
+                        Model.hashes(kept.subList(from, from + range.batches().size())));
         assertThat(range.certificate()).isEqualTo(certificates.get(range.last().height()));
-        EncodedRange encoded = history.readEncoded(partition, first.height() - 1, Long.MAX_VALUE, softLimit).orElseThrow();
+        EncodedRange encoded = history.readEncoded(partition, first.height() - 1, Long.MAX_VALUE, softLimit)
+                .orElseThrow();
         assertThat(Arrays.equals(encoded.bytes(), range.encode())).isTrue();
         assertThat(encoded.lastHeight()).isEqualTo(range.last().height());
         assertThat(encoded.sizeBytes()).isEqualTo(range.sizeBytes());
         if (range.sizeBytes() > softLimit) {
-            assertThat(history.read(partition, first.height() - 1, 0).orElseThrow().last().height()).isEqualTo(range.last().height());
+            assertThat(history.read(partition, first.height() - 1, 0)
+                            .orElseThrow()
+                            .last()
+                            .height())
+                    .isEqualTo(range.last().height());
         }
     }
 
@@ -138,7 +176,10 @@ final class ModelLog {
         for (Batch batch : batches) {
             for (Slice slice : batch.slices()) {
                 SliceHeader header = slice.header();
-                assertThat(history.heightOfSequence(partition, header.publisher(), random.nextLong(header.firstSequence(), header.nextSequence())))
+                assertThat(history.heightOfSequence(
+                                partition,
+                                header.publisher(),
+                                random.nextLong(header.firstSequence(), header.nextSequence())))
                         .isEqualTo(Optional.of(batch.height()).filter(height -> height > start));
                 latest.put(header.publisher(), batch.height());
             }
@@ -146,15 +187,26 @@ final class ModelLog {
         Map<PublisherId, SequenceState> sequences = sequencesAt(height());
         for (int number = 0; number <= Script.PUBLISHERS; number++) {
             PublisherId publisher = Samples.publisher(number);
-            assertThat(history.heightOfLatest(partition, publisher)).isEqualTo(Optional.ofNullable(latest.get(publisher)).filter(height -> height > start));
-            assertThat(history.heightOfSequence(partition, publisher, sequences.getOrDefault(publisher, SequenceState.NEW).nextSequence())).isEmpty();
+            assertThat(history.heightOfLatest(partition, publisher))
+                    .isEqualTo(Optional.ofNullable(latest.get(publisher)).filter(height -> height > start));
+            assertThat(history.heightOfSequence(
+                            partition,
+                            publisher,
+                            sequences.getOrDefault(publisher, SequenceState.NEW).nextSequence()))
+                    .isEmpty();
         }
     }
 
     private void assertTrimPoint(History history, Snapshot start) {
         long fromPeer = base == null ? 0 : base.trim().batch().header().height();
-        long latest = batches.stream().filter(batch -> batch.checkpoint() != null).mapToLong(Batch::height).reduce(fromPeer, Math::max);
-        assertThat(history.checkpoint(partition).map(proof -> proof.batch().header().height()).orElse(0L)).isEqualTo(latest);
+        long latest = batches.stream()
+                .filter(batch -> batch.checkpoint() != null)
+                .mapToLong(Batch::height)
+                .reduce(fromPeer, Math::max);
+        assertThat(history.checkpoint(partition)
+                        .map(proof -> proof.batch().header().height())
+                        .orElse(0L))
+                .isEqualTo(latest);
         Optional<LogStart> found = history.logStart(partition);
         assertThat(found.isPresent()).isEqualTo(start.height() > 0);
         found.ifPresent(logStart -> {

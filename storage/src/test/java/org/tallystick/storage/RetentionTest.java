@@ -1,5 +1,7 @@
 package org.tallystick.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +23,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RetentionTest {
     private static final int BRIEF = 1;
@@ -52,7 +53,8 @@ class RetentionTest {
 
     @Test
     void aTopicKeptForEverDoesNotPinTheSpaceOfABriefOne() throws IOException {
-        var traffic = new Traffic(partition -> partition == BRIEF ? new Retention(2000, Retention.UNLIMITED) : Retention.FOREVER);
+        var traffic = new Traffic(
+                partition -> partition == BRIEF ? new Retention(2000, Retention.UNLIMITED) : Retention.FOREVER);
         Store store = machine.run(List.of(traffic.createTopics(2, 1)));
         flow(store, traffic, 60, 25, 25);
         flow(store, traffic, 20, 0, 0);
@@ -68,7 +70,8 @@ class RetentionTest {
         Store store = machine.run(List.of(traffic.createTopics(1, 2)));
         flow(store, traffic, 100, 60, 1);
 
-        assertThat(store.read(LASTING, 0, Limits.MIB).orElseThrow().first().height()).isEqualTo(1);
+        assertThat(store.read(LASTING, 0, Limits.MIB).orElseThrow().first().height())
+                .isEqualTo(1);
         assertThat(keptMessages(store, LASTING)).isEqualTo(100);
         assertThat(machine.bytesIn("history-")).isLessThan(1200 * Limits.KIB);
         machine.index.clear();
@@ -77,9 +80,16 @@ class RetentionTest {
 
     @Test
     void afterAJumpThePeersCheckpointProvesTheTrimPointUntilTheLogReachesIt() {
-        List<JournalRecord> jump = Script.of(11, 200).stream().filter(records -> records.getFirst() instanceof JournalRecord.Skipped skipped
-                && skipped.start().trim().batch().header().height() > skipped.start().snapshot().height() + 1).findFirst().orElseThrow();
-        int firstProof = IntStream.range(0, jump.size()).filter(i -> jump.get(i) instanceof JournalRecord.Adopted).findFirst().orElseThrow();
+        List<JournalRecord> jump = Script.of(11, 200).stream()
+                .filter(records -> records.getFirst() instanceof JournalRecord.Skipped skipped
+                        && skipped.start().trim().batch().header().height()
+                                > skipped.start().snapshot().height() + 1)
+                .findFirst()
+                .orElseThrow();
+        int firstProof = IntStream.range(0, jump.size())
+                .filter(i -> jump.get(i) instanceof JournalRecord.Adopted)
+                .findFirst()
+                .orElseThrow();
         List<List<JournalRecord>> script = List.of(new Traffic().createTopics(), jump.subList(0, firstProof + 1));
         machine.run(script).close();
 
@@ -109,8 +119,11 @@ class RetentionTest {
         Store store = own.start();
         Machine.scrubAll(store);
         for (int round = 0; round < 200 && !store.damage().isEmpty(); round++) {
-            HistoryReply reply = new HistoryServer(peer, _ -> {}).answer(new HistoryQuery(1, store.damage().subList(0, 1)));
-            store.repair(reply.ranges().getFirst(), reply.starts().stream().findFirst().orElse(null));
+            HistoryReply reply = new HistoryServer(peer, _ -> {})
+                    .answer(new HistoryQuery(1, store.damage().subList(0, 1)));
+            store.repair(
+                    reply.ranges().getFirst(),
+                    reply.starts().stream().findFirst().orElse(null));
         }
 
         assertThat(store.damage()).isEmpty();
@@ -131,7 +144,9 @@ class RetentionTest {
         assertThat(Machine.scrubAll(store)).containsExactly(new Height(9, 0));
 
         for (int round = 0; round < 30 && !store.damage().isEmpty(); round++) {
-            assertThat(store.repair(peer.read(9, store.damage().getFirst().height(), 1).orElseThrow(), null)).isTrue();
+            assertThat(store.repair(
+                            peer.read(9, store.damage().getFirst().height(), 1).orElseThrow(), null))
+                    .isTrue();
         }
 
         assertThat(store.repair(peer.read(9, 0, 1).orElseThrow(), null)).isFalse();
@@ -158,7 +173,9 @@ class RetentionTest {
     void theScrubGoesOnWhereItWasAfterARestart() {
         machine.options = Machine.SMALL;
         var traffic = new Traffic();
-        Store store = machine.run(Stream.of(7, 8, 9).flatMap(partition -> traffic.messages(partition, 20).stream()).toList());
+        Store store = machine.run(Stream.of(7, 8, 9)
+                .flatMap(partition -> traffic.messages(partition, 20).stream())
+                .toList());
         ScrubProgress before = store.scrub(12_000);
 
         ScrubProgress after = machine.start().scrub(1);
@@ -172,10 +189,11 @@ class RetentionTest {
     void theStoreSaysHowMuchRoomIsLeft() {
         Store store = machine.start();
         long reserve = machine.options.reserveBytes();
-        Map.of(reserve - 1, DiskSpace.EXHAUSTED, reserve, DiskSpace.LOW, 2 * reserve, DiskSpace.ENOUGH).forEach((free, expected) -> {
-            machine.disk.freeBytes = free;
-            assertThat(store.diskSpace()).isEqualTo(expected);
-        });
+        Map.of(reserve - 1, DiskSpace.EXHAUSTED, reserve, DiskSpace.LOW, 2 * reserve, DiskSpace.ENOUGH)
+                .forEach((free, expected) -> {
+                    machine.disk.freeBytes = free;
+                    assertThat(store.diskSpace()).isEqualTo(expected);
+                });
     }
 
     /** Sends messages of 1 KiB to the two partitions at these rates a second. */
@@ -185,7 +203,8 @@ class RetentionTest {
             var batches = new ArrayList<Batch>();
             for (int partition : List.of(BRIEF, LASTING)) {
                 traffic.checkpointIfDue(partition).ifPresent(batches::add);
-                IntStream.range(0, rates[partition - 1]).forEach(i -> batches.add(traffic.batch(partition, i % 4, new byte[1024])));
+                IntStream.range(0, rates[partition - 1])
+                        .forEach(i -> batches.add(traffic.batch(partition, i % 4, new byte[1024])));
             }
             store.appendAndSync(traffic.certified(batches));
             store.diskSpace();
@@ -194,7 +213,16 @@ class RetentionTest {
     }
 
     private static long keptMessages(Store store, int partition) {
-        long first = store.read(partition, store.startHeight(partition), 1).orElseThrow().first().header().firstOffset();
-        return store.read(partition, store.height(partition) - 1, 1).orElseThrow().last().header().nextOffset() - first;
+        long first = store.read(partition, store.startHeight(partition), 1)
+                .orElseThrow()
+                .first()
+                .header()
+                .firstOffset();
+        return store.read(partition, store.height(partition) - 1, 1)
+                        .orElseThrow()
+                        .last()
+                        .header()
+                        .nextOffset()
+                - first;
     }
 }

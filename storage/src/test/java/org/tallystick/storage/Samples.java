@@ -1,7 +1,6 @@
 package org.tallystick.storage;
 
 import java.util.List;
-import org.tallystick.ledger.log.Retention;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Seat;
@@ -16,6 +15,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Bundle;
@@ -37,7 +37,8 @@ final class Samples {
     static final Seat SEAT = new Seat(ROSTER, 0, 1);
 
     /** Of partitions 1 and 2, once their topics are created. */
-    static final List<Retention> RETENTIONS = List.of(new Retention(1000, Retention.UNLIMITED), new Retention(Retention.UNLIMITED, 3000));
+    static final List<Retention> RETENTIONS =
+            List.of(new Retention(1000, Retention.UNLIMITED), new Retention(Retention.UNLIMITED, 3000));
 
     private static final PublicKeys APP_KEYS = keys(new Random(1));
 

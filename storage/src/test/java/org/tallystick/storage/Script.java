@@ -43,7 +43,8 @@ final class Script {
     }
 
     private List<JournalRecord> append(int number) {
-        var records = new ArrayList<JournalRecord>(number == 1 ? new Traffic().createTopics() : random.nextInt(25) == 0 ? jump() : List.of());
+        var records = new ArrayList<JournalRecord>(
+                number == 1 ? new Traffic().createTopics() : random.nextInt(25) == 0 ? jump() : List.of());
         records.forEach(model::apply);
         for (int i = random.nextInt(10); i > 0; i--) {
             clockMillis += random.nextInt(200);
@@ -59,10 +60,14 @@ final class Script {
             case 0 -> new JournalRecord.Prepared(leaf(partition));
             case 1 -> new JournalRecord.Committed(leaf(partition));
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
-            case 3 -> new JournalRecord.Witnessed(new Signed<>(new Statement.Progress(random.nextInt(99), random.nextLong()), Samples.endorsement(random.nextInt(4), random)));
+            case 3 ->
+                new JournalRecord.Witnessed(new Signed<>(
+                        new Statement.Progress(random.nextInt(99), random.nextLong()),
+                        Samples.endorsement(random.nextInt(4), random)));
             case 4 -> new JournalRecord.Amnesia(random.nextInt(4) == 0);
             case 5 -> new JournalRecord.Adopted(quorum().proofOf(partition));
-            case 6, 7, 8 -> new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
+            case 6, 7, 8 ->
+                new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
             case 9 -> new JournalRecord.Held(known(partition));
             default -> new JournalRecord.Held(fresh(partition));
         };
@@ -82,8 +87,10 @@ final class Script {
         var sequences = new ArrayList<>(peers.entriesAt(start));
         Collections.shuffle(sequences, random);
         var records = new ArrayList<JournalRecord>();
-        records.add(new JournalRecord.Skipped(new LogStart(CertifiedCheckpoint.of(newest, 0), peers.summaryAt(start).history(), sequences)));
-        List<Batch> rest = peers.batches.subList(peers.batches.size() - (int) (peers.height() - start), peers.batches.size());
+        records.add(new JournalRecord.Skipped(new LogStart(
+                CertifiedCheckpoint.of(newest, 0), peers.summaryAt(start).history(), sequences)));
+        List<Batch> rest =
+                peers.batches.subList(peers.batches.size() - (int) (peers.height() - start), peers.batches.size());
         rest.forEach(batch -> records.add(new JournalRecord.Held(batch)));
         records.add(new JournalRecord.Adopted(certificate(rest.getFirst())));
         records.add(new JournalRecord.Adopted(newest.certificate()));
@@ -96,7 +103,12 @@ final class Script {
 
     private Quorum quorum() {
         Phase phase = random.nextInt(3) == 0 ? Phase.PREPARE : Phase.ATTEST;
-        return Samples.quorum(phase, IntStream.rangeClosed(0, PARTITIONS).mapToObj(i -> leaf(i % PARTITIONS)).toList(), random);
+        return Samples.quorum(
+                phase,
+                IntStream.rangeClosed(0, PARTITIONS)
+                        .mapToObj(i -> leaf(i % PARTITIONS))
+                        .toList(),
+                random);
     }
 
     private Leaf leaf(int partition) {
@@ -111,7 +123,10 @@ final class Script {
 
     private Batch fresh(int id) {
         Model.Partition partition = model.partition(id);
-        return next(partition.log.plus(partition.held.isEmpty() || random.nextInt(4) == 0 ? List.of() : partition.chainTo(known(id).hash())));
+        return next(partition.log.plus(
+                partition.held.isEmpty() || random.nextInt(4) == 0
+                        ? List.of()
+                        : partition.chainTo(known(id).hash())));
     }
 
     private Batch next(ModelLog log) {
@@ -123,9 +138,18 @@ final class Script {
         for (int i = random.nextInt(3); i >= 0; i--) {
             int publisher = random.nextInt(PUBLISHERS);
             SequenceState at = sequences.getOrDefault(Samples.publisher(publisher), SequenceState.NEW);
-            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3)).mapToObj(_ -> Samples.bytes(random.nextInt(150), random)).toList();
-            slices.add(Samples.slice(log.partition, publisher, new SequenceState(at.session() + random.nextInt(2), at.nextSequence()), values, random));
-            sequences.put(Samples.publisher(publisher), SequenceState.after(slices.getLast().header()));
+            List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3))
+                    .mapToObj(_ -> Samples.bytes(random.nextInt(150), random))
+                    .toList();
+            slices.add(Samples.slice(
+                    log.partition,
+                    publisher,
+                    new SequenceState(at.session() + random.nextInt(2), at.nextSequence()),
+                    values,
+                    random));
+            sequences.put(
+                    Samples.publisher(publisher),
+                    SequenceState.after(slices.getLast().header()));
         }
         return Batch.after(log.head(), 0, 0, clockMillis, 0, slices);
     }

@@ -32,6 +32,7 @@ class StoreTest {
         Store store = machine.start();
         traffic.messages(1, 1000).forEach(store::appendAndSync);
         machine.losePower();
+        machine.disk.bytesRead = 0;
 
         assertThat(machine.start().height(1)).isEqualTo(1000);
         assertThat(machine.disk.bytesRead).isLessThan(60_000);
@@ -53,7 +54,8 @@ class StoreTest {
 
         Model.of(script).assertRecovered(store.recovered());
         Model.of(script).assertHistory(store, random);
-        assertThat(store.read(1, 0, Integer.MAX_VALUE).orElseThrow().batches()).hasSizeBetween(Limits.MAX_RANGE_BATCHES / 2, Limits.MAX_RANGE_BATCHES);
+        assertThat(store.read(1, 0, Integer.MAX_VALUE).orElseThrow().batches())
+                .hasSizeBetween(Limits.MAX_RANGE_BATCHES / 2, Limits.MAX_RANGE_BATCHES);
     }
 
     @Test

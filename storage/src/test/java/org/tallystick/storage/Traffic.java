@@ -54,13 +54,26 @@ final class Traffic {
 
     List<JournalRecord> createTopics(int count, int partitionsEach) {
         return certified(IntStream.range(0, count)
-                .mapToObj(i -> batch(0, 0, new CreateTopic("topic-" + i, partitionsEach, retentions.apply(1 + i * partitionsEach)).encode())).toList());
+                .mapToObj(i -> batch(
+                        0,
+                        0,
+                        new CreateTopic("topic-" + i, partitionsEach, retentions.apply(1 + i * partitionsEach))
+                                .encode()))
+                .toList());
     }
 
     Batch batch(int partition, int publisher, byte[] value) {
         Log log = logs.computeIfAbsent(partition, Log::new);
         var at = new SequenceState(0, log.nextSequences.merge(publisher, 1L, Long::sum) - 1);
-        return add(log, Batch.after(log.head, 0, 0, clockMillis, 0, List.of(Samples.slice(partition, publisher, at, List.of(value), random))));
+        return add(
+                log,
+                Batch.after(
+                        log.head,
+                        0,
+                        0,
+                        clockMillis,
+                        0,
+                        List.of(Samples.slice(partition, publisher, at, List.of(value), random))));
     }
 
     Optional<Batch> checkpointIfDue(int partition) {
@@ -69,8 +82,18 @@ final class Traffic {
         if (log == null || clockMillis < log.summary.checkpointDueAtMillis(retention)) {
             return Optional.empty();
         }
-        var sequences = new SequenceTree(log.nextSequences.entrySet().stream().map(row -> new SequenceEntry(Samples.publisher(row.getKey()), 0, row.getValue())).toList());
-        return Optional.of(add(log, Batch.checkpointAfter(log.head, 0, 0, clockMillis, 0, log.summary.checkpointAt(clockMillis, log.head, sequences, retention))));
+        var sequences = new SequenceTree(log.nextSequences.entrySet().stream()
+                .map(row -> new SequenceEntry(Samples.publisher(row.getKey()), 0, row.getValue()))
+                .toList());
+        return Optional.of(add(
+                log,
+                Batch.checkpointAfter(
+                        log.head,
+                        0,
+                        0,
+                        clockMillis,
+                        0,
+                        log.summary.checkpointAt(clockMillis, log.head, sequences, retention))));
     }
 
     private Batch add(Log log, Batch batch) {
@@ -97,6 +120,8 @@ final class Traffic {
 
     /** One append for each of {@code count} messages. */
     List<List<JournalRecord>> messages(int partition, int count) {
-        return IntStream.range(0, count).mapToObj(_ -> certified(List.of(batch(partition, 0, Samples.bytes(100, random))))).toList();
+        return IntStream.range(0, count)
+                .mapToObj(_ -> certified(List.of(batch(partition, 0, Samples.bytes(100, random)))))
+                .toList();
     }
 }

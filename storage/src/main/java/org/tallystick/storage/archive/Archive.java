@@ -65,7 +65,8 @@ public final class Archive {
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<Arrival> arrivals) throws IOException {
         var byClass = new TreeMap<Integer, List<Arrival>>();
-        arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>()).add(arrival));
+        arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
+                .add(arrival));
         var bytes = new ByteWriter();
         for (List<Arrival> together : byClass.values()) {
             HistoryFile.Writer file = newFile();
@@ -94,8 +95,15 @@ public final class Archive {
 
     /** Up to {@code limit} blocks that hold a height, belong to the log as it stands, and end no later than its head. */
     public List<Block> holding(int partition, long height, long skippedTo, long head, int limit) throws IOException {
-        return index.holding(partition, height, entry -> entry.start().skippedTo() == skippedTo && entry.lastHeight() <= head, limit)
-                .stream().<Block>map(entry -> new ArchivedBlock(disk, entry)).toList();
+        return index
+                .holding(
+                        partition,
+                        height,
+                        entry -> entry.start().skippedTo() == skippedTo && entry.lastHeight() <= head,
+                        limit)
+                .stream()
+                .<Block>map(entry -> new ArchivedBlock(disk, entry))
+                .toList();
     }
 
     /** Frees what the trim points allow. They must be durable already. */

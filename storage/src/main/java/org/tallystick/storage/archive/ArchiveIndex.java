@@ -57,7 +57,9 @@ final class ArchiveIndex {
 
     void add(HistoryFile file, long nextFile) throws IOException {
         var entries = new ArrayList<KeyValueStore.Entry>(file.blocks().size() + 2);
-        file.blocks().forEach(block -> entries.add(entry(blockKey(block.partition(), block.lastHeight(), file.number()), block)));
+        file.blocks()
+                .forEach(block ->
+                        entries.add(entry(blockKey(block.partition(), block.lastHeight(), file.number()), block)));
         entries.add(entry(new FileKey(file.lifetime().endMillis(), file.number()).bytes(), Inventory.of(file)));
         entries.add(entry(key(NEXT_FILE).toArray(), out -> out.i64(nextFile)));
         store.write(entries);
@@ -65,7 +67,8 @@ final class ArchiveIndex {
 
     void remove(FileKey file, List<Inventory.Item> blocks) throws IOException {
         var entries = new ArrayList<KeyValueStore.Entry>(blocks.size() + 1);
-        blocks.forEach(block -> entries.add(KeyValueStore.Entry.removing(blockKey(block.partition(), block.lastHeight(), file.file()))));
+        blocks.forEach(block -> entries.add(
+                KeyValueStore.Entry.removing(blockKey(block.partition(), block.lastHeight(), file.file()))));
         entries.add(KeyValueStore.Entry.removing(file.bytes()));
         store.write(entries);
     }
@@ -79,8 +82,11 @@ final class ArchiveIndex {
                 return false;
             }
             intact(key, value, BlockEntry::read)
-                    .filter(block -> block.partition() == partition && block.start().parent().height() < height && height <= block.lastHeight())
-                    .filter(isUsable).ifPresent(found::add);
+                    .filter(block -> block.partition() == partition
+                            && block.start().parent().height() < height
+                            && height <= block.lastHeight())
+                    .filter(isUsable)
+                    .ifPresent(found::add);
             return found.size() < limit;
         });
         return found;
@@ -91,8 +97,10 @@ final class ArchiveIndex {
     }
 
     Optional<FileKey> fileFrom(FileKey from) throws IOException {
-        return ceiling(from.bytes()).filter(entry -> entry.key()[0] == FILES)
-                .map(entry -> ByteBuffer.wrap(entry.key())).map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
+        return ceiling(from.bytes())
+                .filter(entry -> entry.key()[0] == FILES)
+                .map(entry -> ByteBuffer.wrap(entry.key()))
+                .map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
     }
 
     Optional<Inventory> inventory(FileKey file) throws IOException {
@@ -109,7 +117,9 @@ final class ArchiveIndex {
 
     /** Empty if the value is missing or damaged. */
     private <T> Optional<T> get(byte[] key, Function<ByteReader, T> read) throws IOException {
-        return ceiling(key).filter(entry -> Arrays.equals(entry.key(), key)).flatMap(entry -> intact(key, Objects.requireNonNull(entry.value()), read));
+        return ceiling(key)
+                .filter(entry -> Arrays.equals(entry.key(), key))
+                .flatMap(entry -> intact(key, Objects.requireNonNull(entry.value()), read));
     }
 
     private Optional<KeyValueStore.Entry> ceiling(byte[] from) throws IOException {
@@ -123,7 +133,11 @@ final class ArchiveIndex {
     }
 
     private static byte[] blockKey(int partition, long lastHeight, long file) {
-        return key(BLOCKS).u32(partition).i64(lastHeight).i64(Long.MAX_VALUE - file).toArray();
+        return key(BLOCKS)
+                .u32(partition)
+                .i64(lastHeight)
+                .i64(Long.MAX_VALUE - file)
+                .toArray();
     }
 
     private static KeyValueStore.Entry entry(byte[] key, Encodable value) {

@@ -38,9 +38,12 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
         }
         try {
             Piece whole = parse(readBytes());
-            return new Piece(whole.batches().subList((int) (afterHeight + 1 - firstHeight()), entry.batchCount()), whole.certificate());
+            return new Piece(
+                    whole.batches().subList((int) (afterHeight + 1 - firstHeight()), entry.batchCount()),
+                    whole.certificate());
         } catch (MalformedException e) {
-            throw new MalformedException(disk.describe(file()) + ", byte " + entry.position() + " and the " + entry.length() + " from there: " + e.getMessage());
+            throw new MalformedException(disk.describe(file()) + ", byte " + entry.position() + " and the "
+                    + entry.length() + " from there: " + e.getMessage());
         }
     }
 

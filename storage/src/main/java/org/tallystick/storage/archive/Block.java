@@ -24,7 +24,8 @@ public interface Block {
      * The batches above {@code afterHeight}, up to the last certificate within the room, or null if none is. Damage throws
      * {@link MalformedException}, which names the file and position.
      */
-    @Nullable Piece read(long afterHeight, Room room) throws IOException;
+    @Nullable
+    Piece read(long afterHeight, Room room) throws IOException;
 
     default Piece readAll() throws IOException {
         return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));

@@ -11,9 +11,12 @@ import org.tallystick.ledger.log.Limits;
  *
  * @param length 0 for a block that was already damaged in the journal. Its start is kept, because a repair needs it
  */
-record BlockEntry(BlockStart start, int batchCount, int batchBytes, long file, int position, int length) implements Encodable {
+record BlockEntry(BlockStart start, int batchCount, int batchBytes, long file, int position, int length)
+        implements Encodable {
     BlockEntry {
-        MalformedException.require(batchCount > 0 && batchCount <= Limits.MAX_RANGE_BATCHES && length <= Limits.MAX_FRAME_BYTES, "a block is empty or too large");
+        MalformedException.require(
+                batchCount > 0 && batchCount <= Limits.MAX_RANGE_BATCHES && length <= Limits.MAX_FRAME_BYTES,
+                "a block is empty or too large");
     }
 
     int partition() {

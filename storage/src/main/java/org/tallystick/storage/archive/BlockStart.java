@@ -24,19 +24,34 @@ import org.tallystick.ledger.log.SliceHeader;
  * @param skippedTo the height of the partition's last jump to a trim point, which fixes the order of its publishers
  * @param sessions by the publisher's row in the partition's table; rows are only ever added
  */
-public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, long[] sessions, long[] nextSequences) implements Encodable {
+public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, long[] sessions, long[] nextSequences)
+        implements Encodable {
     public BlockStart {
-        MalformedException.require(history.size() == parent.height() && sessions.length == nextSequences.length, "a block's start contradicts itself");
+        MalformedException.require(
+                history.size() == parent.height() && sessions.length == nextSequences.length,
+                "a block's start contradicts itself");
     }
 
     /** @param publishers the partition's, in the order of their rows */
-    public static BlockStart of(ChainHead parent, long skippedTo, Accumulator history, Collection<SequenceEntry> sequences, List<PublisherId> publishers) {
+    public static BlockStart of(
+            ChainHead parent,
+            long skippedTo,
+            Accumulator history,
+            Collection<SequenceEntry> sequences,
+            List<PublisherId> publishers) {
         var byPublisher = new HashMap<PublisherId, SequenceEntry>();
         sequences.forEach(entry -> byPublisher.put(entry.publisher(), entry));
-        List<SequenceEntry> rows = publishers.stream().takeWhile(byPublisher::containsKey).map(byPublisher::get).toList();
+        List<SequenceEntry> rows = publishers.stream()
+                .takeWhile(byPublisher::containsKey)
+                .map(byPublisher::get)
+                .toList();
         MalformedException.require(rows.size() == byPublisher.size(), "a sequence table names an unknown publisher");
-        return new BlockStart(parent, skippedTo, history,
-                rows.stream().mapToLong(SequenceEntry::session).toArray(), rows.stream().mapToLong(SequenceEntry::nextSequence).toArray());
+        return new BlockStart(
+                parent,
+                skippedTo,
+                history,
+                rows.stream().mapToLong(SequenceEntry::session).toArray(),
+                rows.stream().mapToLong(SequenceEntry::nextSequence).toArray());
     }
 
     public long nextSequence(int row) {
@@ -45,7 +60,9 @@ public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, 
 
     public List<SequenceEntry> sequences(List<PublisherId> publishers) {
         MalformedException.require(sessions.length <= publishers.size(), "a block's start names an unknown publisher");
-        return IntStream.range(0, sessions.length).mapToObj(row -> new SequenceEntry(publishers.get(row), sessions[row], nextSequences[row])).toList();
+        return IntStream.range(0, sessions.length)
+                .mapToObj(row -> new SequenceEntry(publishers.get(row), sessions[row], nextSequences[row]))
+                .toList();
     }
 
     /** The state after these batches, which must follow the parent. */
@@ -63,7 +80,12 @@ public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, 
     }
 
     static BlockStart read(ByteReader in) {
-        return new BlockStart(ChainHead.read(in), VarLongs.read(in), Accumulator.read(in), VarLongs.readAll(in), VarLongs.readAll(in));
+        return new BlockStart(
+                ChainHead.read(in),
+                VarLongs.read(in),
+                Accumulator.read(in),
+                VarLongs.readAll(in),
+                VarLongs.readAll(in));
     }
 
     @Override

@@ -15,9 +15,11 @@ record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
     static final NumberedFiles NAMES = new NumberedFiles("history-", 12);
 
     static HistoryFile read(Disk disk, long number) throws IOException {
-        HistoryFile file = ByteReader.decode(SealedFile.readFooter(disk, NAMES.name(number)),
+        HistoryFile file = ByteReader.decode(
+                SealedFile.readFooter(disk, NAMES.name(number)),
                 in -> new HistoryFile(number, Lifetime.read(in), in.list(Integer.MAX_VALUE, BlockEntry::read)));
-        MalformedException.require(file.blocks.stream().allMatch(block -> block.file() == number), "the file has been renamed");
+        MalformedException.require(
+                file.blocks.stream().allMatch(block -> block.file() == number), "the file has been renamed");
         return file;
     }
 

@@ -15,12 +15,17 @@ record Inventory(long file, Lifetime lifetime, List<Item> items) implements Enco
     }
 
     static Inventory of(HistoryFile file) {
-        return new Inventory(file.number(), file.lifetime(),
-                file.blocks().stream().map(block -> new Item(block.partition(), block.lastHeight(), block.length())).toList());
+        return new Inventory(
+                file.number(),
+                file.lifetime(),
+                file.blocks().stream()
+                        .map(block -> new Item(block.partition(), block.lastHeight(), block.length()))
+                        .toList());
     }
 
     static Inventory read(ByteReader in) {
-        return new Inventory(in.u64(), Lifetime.read(in), in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u32())));
+        return new Inventory(
+                in.u64(), Lifetime.read(in), in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u32())));
     }
 
     @Override

@@ -13,7 +13,11 @@ import org.tallystick.ledger.proof.QuorumProof;
 /** Batches and a certificate for the last, as bytes that have passed their checksums. The buffers are never consumed. */
 public record Piece(List<ByteBuffer> batches, ByteBuffer certificate) {
     public static Piece of(CertifiedRange range) {
-        return new Piece(range.batches().stream().map(batch -> ByteBuffer.wrap(batch.encode())).toList(), ByteBuffer.wrap(range.certificate().encode()));
+        return new Piece(
+                range.batches().stream()
+                        .map(batch -> ByteBuffer.wrap(batch.encode()))
+                        .toList(),
+                ByteBuffer.wrap(range.certificate().encode()));
     }
 
     public int batchBytes() {
@@ -32,18 +36,30 @@ public record Piece(List<ByteBuffer> batches, ByteBuffer certificate) {
 
     /** Hashes every batch, and checks the links up to the certificate. */
     public CertifiedRange decode() {
-        var range = new CertifiedRange(batches.stream().map(batch -> ByteReader.decode(batch, Batch::read)).toList(), ByteReader.decode(certificate, QuorumProof::read));
+        var range = new CertifiedRange(
+                batches.stream()
+                        .map(batch -> ByteReader.decode(batch, Batch::read))
+                        .toList(),
+                ByteReader.decode(certificate, QuorumProof::read));
         for (int i = 1; i < batches.size(); i++) {
-            MalformedException.require(range.batches().get(i - 1).head().isFollowedBy(range.batches().get(i).header()), "the hash chain is broken");
+            MalformedException.require(
+                    range.batches()
+                            .get(i - 1)
+                            .head()
+                            .isFollowedBy(range.batches().get(i).header()),
+                    "the hash chain is broken");
         }
-        MalformedException.require(range.last().hash().equals(range.certificate().leaf().batchHash()), "the certificate is for another batch");
+        MalformedException.require(
+                range.last().hash().equals(range.certificate().leaf().batchHash()),
+                "the certificate is for another batch");
         return range;
     }
 
     /** A checksum says that bytes are whole, but not that they are the ones that were asked for. */
     public static void requireBatch(ByteBuffer batch, int partition, long height) {
         BatchHeader header = BatchHeader.read(new ByteReader(batch));
-        MalformedException.require(header.partition() == partition && header.height() == height, "another batch lies in its place");
+        MalformedException.require(
+                header.partition() == partition && header.height() == height, "another batch lies in its place");
     }
 
     private static void copy(ByteBuffer bytes, ByteWriter out) {

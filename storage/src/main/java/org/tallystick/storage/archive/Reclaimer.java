@@ -48,18 +48,25 @@ final class Reclaimer {
     }
 
     private boolean free(ArchiveIndex.FileKey key, TrimPoints trimmed) throws IOException {
-        Inventory file = index.inventory(key).or(() -> directoryOf(key.file()).map(Inventory::of)).orElse(null);
+        Inventory file = index.inventory(key)
+                .or(() -> directoryOf(key.file()).map(Inventory::of))
+                .orElse(null);
         if (file == null) {
             return false;
         }
-        List<Inventory.Item> needed = file.items().stream().filter(block -> block.lastHeight() > trimmed.startHeight(block.partition())).toList();
+        List<Inventory.Item> needed = file.items().stream()
+                .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
+                .toList();
         if (!needed.isEmpty()) {
             int worthMovingAt = trimmed.newestMillis() < file.lifetime().dyingFromMillis() ? 2 : 16;
-            if (needed.size() == file.items().size() || bytes(needed) * worthMovingAt > bytes(file.items()) || !move(key.file(), needed, file.lifetime())) {
+            if (needed.size() == file.items().size()
+                    || bytes(needed) * worthMovingAt > bytes(file.items())
+                    || !move(key.file(), needed, file.lifetime())) {
                 return false;
             }
         }
-        // The file goes first: an entry without its file is tidied up next time, but a file without its entry would stay.
+        // The file goes first: an entry without its file is tidied up next time, but a file without its entry would
+        // stay.
         if (exists(key.file())) {
             disk.delete(HistoryFile.NAMES.name(key.file()));
             disk.syncFolder();
@@ -79,7 +86,11 @@ final class Reclaimer {
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
         for (BlockEntry block : blocks) {
-            file.add(block.start(), block.batchCount(), block.batchBytes(), bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
+            file.add(
+                    block.start(),
+                    block.batchCount(),
+                    block.batchBytes(),
+                    bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
         }
         archive.adopt(file.seal(lifetime));
         return true;

@@ -1,6 +1,5 @@
 package org.tallystick.storage.archive;
 
-
 /** What the certified checkpoints allow to be dropped. Thread-safe. */
 public interface TrimPoints {
     long startHeight(int partition);

@@ -53,8 +53,7 @@ public final class FileDisk implements Disk {
     @Override
     public List<String> list() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files
-                    .map(file -> file.getFileName().toString())
+            return files.map(file -> file.getFileName().toString())
                     .filter(name -> !name.equals(FolderLock.FILE))
                     .toList();
         }
@@ -151,8 +150,8 @@ public final class FileDisk implements Disk {
         try (lock) {
             readers.invalidateAll();
             for (String file : writers.keySet()) {
-closeWriter(file);
-}
+                closeWriter(file);
+            }
         }
     }
 

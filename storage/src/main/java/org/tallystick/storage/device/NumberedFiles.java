@@ -14,6 +14,10 @@ public record NumberedFiles(String prefix, int digits) {
     /** The numbers of those that exist, in order. */
     public List<Long> list(Disk disk) throws IOException {
         var name = Pattern.compile(Pattern.quote(prefix) + "[0-9]{" + digits + "}");
-        return disk.list().stream().filter(name.asMatchPredicate()).map(file -> Long.valueOf(file.substring(prefix.length()))).sorted().toList();
+        return disk.list().stream()
+                .filter(name.asMatchPredicate())
+                .map(file -> Long.valueOf(file.substring(prefix.length())))
+                .sorted()
+                .toList();
     }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -118,10 +117,10 @@ public final class RocksStore implements KeyValueStore {
                     var unlogged = new WriteOptions()) {
                 for (Entry entry : entries) {
                     if (entry.value() == null) {
-batch.delete(entry.key());
-} else {
-batch.put(entry.key(), entry.value());
-}
+                        batch.delete(entry.key());
+                    } else {
+                        batch.put(entry.key(), entry.value());
+                    }
                 }
                 database.write(unlogged.setDisableWAL(true), batch);
                 return true;

@@ -54,12 +54,14 @@ public final class SealedFile {
         int start = trailer.getInt(0);
         int length = trailer.getInt(Integer.BYTES);
         long padding = trailerStart - start - length;
-        MalformedException.require(start >= 0 && length >= 0 && padding >= 0 && padding < Disk.SECTOR_BYTES, "the file's end is damaged");
+        MalformedException.require(
+                start >= 0 && length >= 0 && padding >= 0 && padding < Disk.SECTOR_BYTES, "the file's end is damaged");
         byte[] footer = new byte[length];
         disk.read(name, start, ByteBuffer.wrap(footer));
         var checksum = new CRC32C();
         checksum.update(footer);
-        MalformedException.require((int) checksum.getValue() == trailer.getInt(2 * Integer.BYTES), "the checksum is wrong");
+        MalformedException.require(
+                (int) checksum.getValue() == trailer.getInt(2 * Integer.BYTES), "the checksum is wrong");
         return footer;
     }
 
@@ -83,8 +85,12 @@ public final class SealedFile {
     }
 
     public void seal() throws IOException {
-        var trailer = ByteBuffer.allocate(TRAILER_BYTES).putInt(position() - footerBytes).putInt(footerBytes).putInt((int) footerChecksum.getValue());
-        pending.raw(new byte[Math.floorMod(-pending.size() - TRAILER_BYTES, Disk.SECTOR_BYTES)]).raw(trailer.array());
+        var trailer = ByteBuffer.allocate(TRAILER_BYTES)
+                .putInt(position() - footerBytes)
+                .putInt(footerBytes)
+                .putInt((int) footerChecksum.getValue());
+        pending.raw(new byte[Math.floorMod(-pending.size() - TRAILER_BYTES, Disk.SECTOR_BYTES)])
+                .raw(trailer.array());
         writeWholeSectors();
         disk.sync(draft);
         disk.rename(draft, name);

@@ -25,7 +25,8 @@ public final class Blocks {
     final Archive archive;
 
     /** From the height after which to fetch, to the last height known to be affected. */
-    final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(Comparator.comparingInt(Height::partition).thenComparingLong(Height::height));
+    final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
+            Comparator.comparingInt(Height::partition).thenComparingLong(Height::height));
 
     /** The height was trimmed while it was being read. */
     static final class TrimmedException extends Exception {
@@ -69,8 +70,11 @@ public final class Blocks {
         if (height <= start) {
             throw new TrimmedException();
         }
-        // Without a block's start, a repair at the trim point needs the peer's LogStart, which comes if we ask from below.
-        long after = followsGoodData ? height - 1 : failed != null ? failed.firstHeight() - 1 : Math.max(0, height - (height == start + 1 ? 2 : 1));
+        // Without a block's start, a repair at the trim point needs the peer's LogStart, which comes if we ask from
+        // below.
+        long after = followsGoodData
+                ? height - 1
+                : failed != null ? failed.firstHeight() - 1 : Math.max(0, height - (height == start + 1 ? 2 : 1));
         if (damage.size() < MAX_KNOWN_DAMAGE) {
             damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
         }
@@ -83,7 +87,12 @@ public final class Blocks {
         memory.recentBlockHolding(partition, height).ifPresent(blocks::add);
         if (blocks.size() < copies) {
             // The head is read again: it may have moved on, and taken this block with it into the archive.
-            blocks.addAll(archive.holding(partition, height, bounds.skippedTo(), memory.bounds(partition).head().height(), copies));
+            blocks.addAll(archive.holding(
+                    partition,
+                    height,
+                    bounds.skippedTo(),
+                    memory.bounds(partition).head().height(),
+                    copies));
         }
         return blocks;
     }
@@ -95,15 +104,22 @@ public final class Blocks {
 
     BlockStart roll(Block block, long toHeight) throws IOException {
         int count = (int) (toHeight + 1 - block.firstHeight());
-        return count == 0 ? block.start() : block.start().after(block.readAll().decode().batches().subList(0, count), memory.publishers(block.partition()));
+        return count == 0
+                ? block.start()
+                : block.start()
+                        .after(
+                                block.readAll().decode().batches().subList(0, count),
+                                memory.publishers(block.partition()));
     }
 
     static DamagedHistoryException damaged(int partition, long height, @Nullable Exception cause) {
-        return new DamagedHistoryException("""
+        return new DamagedHistoryException(
+                """
                 Partition %d: the stored batch at height %d, or one stored with it, is damaged (%s).
                 This node serves all else, and fetches a certified copy from other members, where subscribers can read it too.
                 Check the disk. If the index is named above, stop the node and delete the folder "index", which is rebuilt.
                 Do not delete the data folder: it holds the votes that this node has cast.\
-                """.formatted(partition, height, cause == null ? "the index has no entry for it" : cause.getMessage()), cause);
+                """.formatted(partition, height, cause == null ? "the index has no entry for it" : cause.getMessage()),
+                cause);
     }
 }

@@ -61,7 +61,8 @@ public final class Proofs {
             if (!bounds.holds(height) || size < height || size > bounds.head().height()) {
                 return Optional.empty();
             }
-            // Subtrees left of the leaf are peaks at its block's start, or end in its block. Those right of it end later.
+            // Subtrees left of the leaf are peaks at its block's start, or end in its block. Those right of it end
+            // later.
             var known = new HashMap<Place, Digest>();
             learnSubtreesAround(partition, height, known);
             for (int level = 0; 1L << level <= size; level++) {
@@ -71,12 +72,15 @@ public final class Proofs {
                     learnSubtreesAround(partition, end, known);
                 }
             }
-            return Optional.of(InclusionProof.of(height - 1, size, (level, index) -> known.get(new Place(level, index))));
+            return Optional.of(
+                    InclusionProof.of(height - 1, size, (level, index) -> known.get(new Place(level, index))));
         });
     }
 
-    private void learnSubtreesAround(int partition, long height, Map<Place, Digest> known) throws Blocks.TrimmedException {
-        Consumer<Accumulator.Subtree> learn = subtree -> known.put(new Place(subtree.level(), subtree.index()), subtree.root());
+    private void learnSubtreesAround(int partition, long height, Map<Place, Digest> known)
+            throws Blocks.TrimmedException {
+        Consumer<Accumulator.Subtree> learn =
+                subtree -> known.put(new Place(subtree.level(), subtree.index()), subtree.root());
         blocks.use(partition, height, block -> {
             Accumulator tree = block.start().history().copy();
             tree.peaks().forEach(learn);
@@ -95,8 +99,11 @@ public final class Proofs {
             return Optional.ofNullable(bounds.peersCheckpoint());
         }
         var nearest = new Block.Room(0, 0, height, true);
-        return Optional.of(blocks.use(bounds.head().partition(), height,
-                block -> CertifiedCheckpoint.of(Objects.requireNonNull(block.read(height - 1, nearest)).decode(), 0)));
+        return Optional.of(blocks.use(
+                bounds.head().partition(),
+                height,
+                block -> CertifiedCheckpoint.of(
+                        Objects.requireNonNull(block.read(height - 1, nearest)).decode(), 0)));
     }
 
     private <T> Optional<T> untilNotOvertaken(int partition, Attempt<T> attempt) {

@@ -26,7 +26,8 @@ public final class Ranges {
 
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
         try {
-            return gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes).map(Piece::decode);
+            return gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes)
+                    .map(Piece::decode);
         } catch (MalformedException e) {
             throw Blocks.damaged(partition, afterHeight + 1, e);
         }
@@ -35,7 +36,8 @@ public final class Ranges {
     public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
         return gather(partition, afterHeight, untilHeight, softLimitBytes).map(piece -> {
             int batchBytes = piece.batchBytes();
-            var out = new ByteWriter(Integer.BYTES + batchBytes + piece.certificate().remaining());
+            var out = new ByteWriter(
+                    Integer.BYTES + batchBytes + piece.certificate().remaining());
             piece.writeTo(out.u32(piece.batches().size()));
             return new EncodedRange(out.array(), afterHeight + piece.batches().size(), batchBytes);
         });
@@ -43,7 +45,9 @@ public final class Ranges {
 
     public Optional<BatchLocation> locate(int partition, long height) {
         try {
-            return blocks.memory.bounds(partition).holds(height) ? blocks.use(partition, height, block -> block.locate(height)) : Optional.empty();
+            return blocks.memory.bounds(partition).holds(height)
+                    ? blocks.use(partition, height, block -> block.locate(height))
+                    : Optional.empty();
         } catch (Blocks.TrimmedException e) {
             return Optional.empty();
         }
@@ -56,7 +60,9 @@ public final class Ranges {
         Piece last = null;
         for (long reached = afterHeight; bounds.holds(reached + 1); reached = afterHeight + batches.size()) {
             var room = new Block.Room(bytesLeft, Limits.MAX_RANGE_BATCHES - batches.size(), untilHeight, last == null);
-            Piece next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1)) ? piece(partition, reached, room) : null;
+            Piece next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1))
+                    ? piece(partition, reached, room)
+                    : null;
             if (next == null) {
                 break;
             }
@@ -69,7 +75,8 @@ public final class Ranges {
 
     private @Nullable Piece piece(int partition, long afterHeight, Block.Room room) {
         try {
-            return blocks.use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room))).orElse(null);
+            return blocks.use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room)))
+                    .orElse(null);
         } catch (Blocks.TrimmedException e) {
             return null;
         } catch (DamagedHistoryException e) {

@@ -31,7 +31,10 @@ public final class Repairs {
     }
 
     public List<Height> damage() {
-        blocks.damage.entrySet().removeIf(known -> known.getValue() <= memory.bounds(known.getKey().partition()).start().height());
+        blocks.damage
+                .entrySet()
+                .removeIf(known -> known.getValue()
+                        <= memory.bounds(known.getKey().partition()).start().height());
         return List.copyOf(blocks.damage.keySet());
     }
 
@@ -42,9 +45,16 @@ public final class Repairs {
         if (!memory.bounds(partition).holds(last)) {
             return false;
         }
-        BlockStart start = isReadable(partition, range.first().height(), last) ? null : startOf(range, peersStart).orElse(null);
+        BlockStart start = isReadable(partition, range.first().height(), last)
+                ? null
+                : startOf(range, peersStart).orElse(null);
         if (start != null) {
-            blocks.archive.add(List.of(new Arrival(start, range.batches().size(), range.last().header().timeMillis(), memory.retention(partition), () -> Piece.of(range))));
+            blocks.archive.add(List.of(new Arrival(
+                    start,
+                    range.batches().size(),
+                    range.last().header().timeMillis(),
+                    memory.retention(partition),
+                    () -> Piece.of(range))));
         }
         // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
@@ -60,7 +70,11 @@ public final class Repairs {
         long first = Math.max(from, bounds.start().height() + 1);
         try {
             for (long height = first; height <= to && bounds.holds(height); ) {
-                height = blocks.use(partition, height, block -> block.firstHeight() + block.readAll().batches().size(), height > first);
+                height = blocks.use(
+                        partition,
+                        height,
+                        block -> block.firstHeight() + block.readAll().batches().size(),
+                        height > first);
             }
             return true;
         } catch (Blocks.TrimmedException e) {
@@ -76,16 +90,28 @@ public final class Repairs {
         LogBounds bounds = memory.bounds(partition);
         long parent = range.first().height() - 1;
         try {
-            BlockStart start = blocks.holding(partition, parent + 1, MAX_COPIES).stream().map(Block::start)
-                    .filter(known -> known.parent().height() == parent).findFirst().orElse(null);
-            if (start == null && peersStart != null && peersStart.snapshot().height() == parent && parent >= bounds.skippedTo()) {
-                start = BlockStart.of(peersStart.snapshot().head(), bounds.skippedTo(), peersStart.history(), peersStart.sequences(), memory.publishers(partition));
+            BlockStart start = blocks.holding(partition, parent + 1, MAX_COPIES).stream()
+                    .map(Block::start)
+                    .filter(known -> known.parent().height() == parent)
+                    .findFirst()
+                    .orElse(null);
+            if (start == null
+                    && peersStart != null
+                    && peersStart.snapshot().height() == parent
+                    && parent >= bounds.skippedTo()) {
+                start = BlockStart.of(
+                        peersStart.snapshot().head(),
+                        bounds.skippedTo(),
+                        peersStart.history(),
+                        peersStart.sequences(),
+                        memory.publishers(partition));
             } else if (start == null && parent == 0 && bounds.start().height() == 0) {
                 start = new BlockStart(bounds.start(), 0, new Accumulator(), new long[0], new long[0]);
             } else if (start == null && parent > 0) {
                 start = blocks.use(partition, parent, block -> blocks.roll(block, parent));
             }
-            return Optional.ofNullable(start).filter(known -> known.parent().isFollowedBy(range.first().header()));
+            return Optional.ofNullable(start)
+                    .filter(known -> known.parent().isFollowedBy(range.first().header()));
         } catch (IOException | MalformedException | DamagedHistoryException | Blocks.TrimmedException e) {
             return Optional.empty();
         }

@@ -37,7 +37,9 @@ public final class Scrub {
 
     /** Checks about this many bytes, or up to the end of the round. */
     public synchronized ScrubProgress step(int maxBytes, Consumer<String> notes) throws IOException {
-        Position from = position != null ? position : blocks.archive.scrubPosition(Position::read).orElse(new Position(0, 0, 0, 0));
+        Position from = position != null
+                ? position
+                : blocks.archive.scrubPosition(Position::read).orElse(new Position(0, 0, 0, 0));
         List<Integer> partitions = blocks.memory.partitions();
         int done = (int) partitions.stream().filter(id -> id < from.partition()).count();
         long after = done < partitions.size() && partitions.get(done) == from.partition() ? from.afterHeight() : 0;
@@ -57,7 +59,11 @@ public final class Scrub {
             }
         }
         boolean isRoundOver = done == partitions.size();
-        position = new Position(from.rounds() + (isRoundOver ? 1 : 0), isRoundOver ? 0 : partitions.get(done), after, from.bytesChecked() + bytes);
+        position = new Position(
+                from.rounds() + (isRoundOver ? 1 : 0),
+                isRoundOver ? 0 : partitions.get(done),
+                after,
+                from.bytesChecked() + bytes);
         blocks.archive.saveScrubPosition(position);
         return new ScrubProgress(position.rounds(), isRoundOver ? 0 : done, partitions.size(), position.bytesChecked());
     }
@@ -66,7 +72,11 @@ public final class Scrub {
         int partition = bounds.head().partition();
         int known = blocks.damage.size();
         try {
-            return blocks.use(partition, height, block -> new Checked(block.lastHeight(), block.readAll().batchBytes()), height > bounds.start().height() + 1);
+            return blocks.use(
+                    partition,
+                    height,
+                    block -> new Checked(block.lastHeight(), block.readAll().batchBytes()),
+                    height > bounds.start().height() + 1);
         } catch (Blocks.TrimmedException e) {
             return new Checked(height, 0);
         } catch (DamagedHistoryException e) {
@@ -80,7 +90,10 @@ public final class Scrub {
     /** Where the index knows nothing, it steps on by a range. Repairs find their own way through such a hole. */
     private long endOfDamage(int partition, long height) {
         try {
-            return blocks.holding(partition, height, 1).stream().mapToLong(Block::lastHeight).findFirst().orElse(height + Limits.MAX_RANGE_BATCHES);
+            return blocks.holding(partition, height, 1).stream()
+                    .mapToLong(Block::lastHeight)
+                    .findFirst()
+                    .orElse(height + Limits.MAX_RANGE_BATCHES);
         } catch (IOException e) {
             return height + Limits.MAX_RANGE_BATCHES;
         }

@@ -41,13 +41,19 @@ public final class Searches {
         if (timeMillis > memory.bounds(partition).head().timeMillis()) {
             return Optional.empty();
         }
-        return find(partition, start -> start.parent().timeMillis() < timeMillis, batch -> headerOf(batch).timeMillis() >= timeMillis);
+        return find(
+                partition,
+                start -> start.parent().timeMillis() < timeMillis,
+                batch -> headerOf(batch).timeMillis() >= timeMillis);
     }
 
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
         memory.catchUp();
-        return memory.publisher(partition, publisher).filter(known -> sequence >= 0 && sequence < known.nextSequence())
-                .flatMap(known -> sequence == known.nextSequence() - 1 ? heightOfLatest(partition, known) : search(partition, publisher, known.row(), sequence));
+        return memory.publisher(partition, publisher)
+                .filter(known -> sequence >= 0 && sequence < known.nextSequence())
+                .flatMap(known -> sequence == known.nextSequence() - 1
+                        ? heightOfLatest(partition, known)
+                        : search(partition, publisher, known.row(), sequence));
     }
 
     public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
@@ -60,9 +66,14 @@ public final class Searches {
     }
 
     private Optional<Long> search(int partition, PublisherId publisher, int row, long sequence) {
-        return find(partition, start -> start.nextSequence(row) <= sequence,
-                batch -> ByteReader.decode(batch, Batch::read).slices().stream().map(Slice::header)
-                        .anyMatch(slice -> slice.firstSequence() <= sequence && sequence < slice.nextSequence() && slice.publisher().equals(publisher)));
+        return find(
+                partition,
+                start -> start.nextSequence(row) <= sequence,
+                batch -> ByteReader.decode(batch, Batch::read).slices().stream()
+                        .map(Slice::header)
+                        .anyMatch(slice -> slice.firstSequence() <= sequence
+                                && sequence < slice.nextSequence()
+                                && slice.publisher().equals(publisher)));
     }
 
     /** The first retained match, which lies in the last block that starts early enough, or else in the very first. */
@@ -70,7 +81,9 @@ public final class Searches {
         while (true) {
             LogBounds bounds = memory.bounds(partition);
             try {
-                return bounds.holds(bounds.head().height()) ? firstMatch(partition, bisect(bounds, isEarlyEnough), bounds, matches) : Optional.empty();
+                return bounds.holds(bounds.head().height())
+                        ? firstMatch(partition, bisect(bounds, isEarlyEnough), bounds, matches)
+                        : Optional.empty();
             } catch (Blocks.TrimmedException overtaken) {
                 // The trim point has moved, so search what is left.
             }
@@ -92,11 +105,15 @@ public final class Searches {
         return best;
     }
 
-    private Optional<Long> firstMatch(int partition, long from, LogBounds bounds, Predicate<ByteBuffer> matches) throws Blocks.TrimmedException {
-        // Copies of a block may be cut differently, so the match can lie in the next one. It is never a whole range away.
+    private Optional<Long> firstMatch(int partition, long from, LogBounds bounds, Predicate<ByteBuffer> matches)
+            throws Blocks.TrimmedException {
+        // Copies of a block may be cut differently, so the match can lie in the next one. It is never a whole range
+        // away.
         for (long height = from; bounds.holds(height) && height < from + Limits.MAX_RANGE_BATCHES; ) {
             long after = height - 1;
-            List<ByteBuffer> batches = blocks.use(partition, height, block -> Objects.requireNonNull(block.read(after, Block.Room.ANY))).batches();
+            List<ByteBuffer> batches = blocks.use(
+                            partition, height, block -> Objects.requireNonNull(block.read(after, Block.Room.ANY)))
+                    .batches();
             for (ByteBuffer batch : batches) {
                 if (matches.test(batch)) {
                     return Optional.of(height);

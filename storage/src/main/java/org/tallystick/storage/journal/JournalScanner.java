@@ -48,11 +48,15 @@ public final class JournalScanner {
         while (sizes.containsKey(missing)) {
             missing++;
         }
-        if (missing == Segments.segmentOf(last.end()) || missing < sizes.lastKey() || headerAt(Segments.position(missing - 1, 0)) != null) {
+        if (missing == Segments.segmentOf(last.end())
+                || missing < sizes.lastKey()
+                || headerAt(Segments.position(missing - 1, 0)) != null) {
             return Optional.of(disk.describe(Segments.name(missing)) + " is missing");
         }
-        if (last.sequence() > 0 && !(last.equals(headerAt(last.position())) && exists(last.position(), last.frameBytes()))) {
-            return Optional.of("the frame at " + Segments.describe(disk, last.position()) + " is gone, although the state file names it");
+        if (last.sequence() > 0
+                && !(last.equals(headerAt(last.position())) && exists(last.position(), last.frameBytes()))) {
+            return Optional.of("the frame at " + Segments.describe(disk, last.position())
+                    + " is gone, although the state file names it");
         }
         // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
         for (var segment : sizes.tailMap(Segments.segmentOf(last.end())).entrySet()) {

@@ -41,7 +41,8 @@ public final class JournalWriter {
         this.segment = Segments.segmentOf(last.end());
         this.offset = Segments.offsetOf(last.end());
         this.fileBytes = disk.size(Segments.name(segment));
-        this.oldSegments = new ArrayDeque<>(Segments.sizes(disk).headMap(segment).keySet());
+        this.oldSegments =
+                new ArrayDeque<>(Segments.sizes(disk).headMap(segment).keySet());
         // After a loss, the file may not even reach the last frame that the state file names.
         this.isSegmentOver = fileBytes < offset;
     }

@@ -3,7 +3,6 @@ package org.tallystick.storage.journal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
 

@@ -68,14 +68,22 @@ final class CertifiedLog {
         return sequences;
     }
 
-    void append(List<HeldBatch> chain, LockProof certificate, Extent record, Retention retention, PublisherNumbers publishers, int blockBytes) {
+    void append(
+            List<HeldBatch> chain,
+            LockProof certificate,
+            Extent record,
+            Retention retention,
+            PublisherNumbers publishers,
+            int blockBytes) {
         if (isShared) {
             summary = summary.copy();
             sequences = sequences.copy();
             isShared = false;
         }
-        if (open == null || !open.hasRoomFor(chain, Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()))) {
-            open = new GrowingBlock(sequences.blockStart(bounds.head(), bounds.skippedTo(), summary.history()), certificate);
+        if (open == null
+                || !open.hasRoomFor(chain, Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()))) {
+            open = new GrowingBlock(
+                    sequences.blockStart(bounds.head(), bounds.skippedTo(), summary.history()), certificate);
             recent.add(open);
         }
         open.add(chain, certificate, record);
@@ -85,7 +93,8 @@ final class CertifiedLog {
             summary.add(batch, retention, _ -> {});
             for (Slice slice : batch.slices()) {
                 SliceHeader header = slice.header();
-                sequences.put(publishers.assign(header.publisher()), header.session(), header.nextSequence(), batch.height());
+                sequences.put(
+                        publishers.assign(header.publisher()), header.session(), header.nextSequence(), batch.height());
             }
             next = next.after(batch);
         }
@@ -95,15 +104,19 @@ final class CertifiedLog {
     void skipTo(LogStart start, PublisherNumbers publishers) {
         summary = LogSummary.at(start);
         sequences = new SequenceTable();
-        // Sorted, so that the order of the rows follows from the height of the jump and not from the peer that was asked.
-        start.sequences().stream().sorted(Comparator.comparing(entry -> entry.publisher().encode(), Arrays::compare))
-                .forEachOrdered(entry -> sequences.put(publishers.assign(entry.publisher()), entry.session(), entry.nextSequence(), 0));
+        // Sorted, so that the order of the rows follows from the height of the jump and not from the peer that was
+        // asked.
+        start.sequences().stream()
+                .sorted(Comparator.comparing(entry -> entry.publisher().encode(), Arrays::compare))
+                .forEachOrdered(entry ->
+                        sequences.put(publishers.assign(entry.publisher()), entry.session(), entry.nextSequence(), 0));
         recent.clear();
         open = null;
         bounds = LogBounds.at(start);
     }
 
-    @Nullable GrowingBlock recentBlockHolding(long height) {
+    @Nullable
+    GrowingBlock recentBlockHolding(long height) {
         if (recent.isEmpty() || height > recent.getLast().lastHeight()) {
             return null;
         }
@@ -121,7 +134,9 @@ final class CertifiedLog {
 
     /** Closes the recent blocks, and passes on those that are not trimmed already. */
     Image takeImage(Consumer<GrowingBlock> toArchive) {
-        recent.stream().filter(block -> block.lastHeight() > bounds.start().height()).forEachOrdered(toArchive);
+        recent.stream()
+                .filter(block -> block.lastHeight() > bounds.start().height())
+                .forEachOrdered(toArchive);
         open = null;
         isShared = true;
         return new Image(bounds, summary, sequences);

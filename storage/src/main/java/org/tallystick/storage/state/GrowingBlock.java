@@ -45,9 +45,11 @@ final class GrowingBlock {
             if (link.extent() == null) {
                 carried.put(batch.height(), batch);
             }
-            places[at + JournalBlock.BATCH_POSITION] = link.extent() == null ? 0 : link.extent().position();
+            places[at + JournalBlock.BATCH_POSITION] =
+                    link.extent() == null ? 0 : link.extent().position();
             places[at + JournalBlock.CERTIFICATE_POSITION] = record.position();
-            places[at + JournalBlock.LENGTHS] = (long) batch.sizeBytes() << 32 | (batch.height() == proof.leaf().height() ? record.length() : 0);
+            places[at + JournalBlock.LENGTHS] = (long) batch.sizeBytes() << 32
+                    | (batch.height() == proof.leaf().height() ? record.length() : 0);
             batchBytes += batch.sizeBytes();
             lastTimeMillis = batch.header().timeMillis();
         }

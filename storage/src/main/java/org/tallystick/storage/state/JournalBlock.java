@@ -22,7 +22,14 @@ import org.tallystick.storage.journal.Segments;
  * @param places for each batch: its record's position, its certificate's, and both lengths. The second is 0 if it has none
  * @param carried by height, batches that were held for so long that their records are gone
  */
-record JournalBlock(RecordReader records, BlockStart start, long[] places, int count, Map<Long, Batch> carried, LockProof lastCertificate) implements Block {
+record JournalBlock(
+        RecordReader records,
+        BlockStart start,
+        long[] places,
+        int count,
+        Map<Long, Batch> carried,
+        LockProof lastCertificate)
+        implements Block {
     static final int BATCH_POSITION = 0;
     static final int CERTIFICATE_POSITION = 1;
     static final int LENGTHS = 2;
@@ -42,11 +49,15 @@ record JournalBlock(RecordReader records, BlockStart start, long[] places, int c
         var batches = new ArrayList<ByteBuffer>((int) (last - afterHeight));
         for (long height = afterHeight + 1; height <= last; height++) {
             Batch inMemory = carried.isEmpty() ? null : carried.get(height);
-            batches.add(inMemory != null ? ByteBuffer.wrap(inMemory.encode()) : records.batch(recordOf(height), partition(), height));
+            batches.add(
+                    inMemory != null
+                            ? ByteBuffer.wrap(inMemory.encode())
+                            : records.batch(recordOf(height), partition(), height));
         }
         QuorumProof certificate = last == lastHeight()
                 ? lastCertificate.cut()
-                : records.certificate(new Extent(field(last, CERTIFICATE_POSITION), certificateLength(last)), batches.getLast());
+                : records.certificate(
+                        new Extent(field(last, CERTIFICATE_POSITION), certificateLength(last)), batches.getLast());
         return new Piece(batches, ByteBuffer.wrap(certificate.encode()));
     }
 
@@ -55,13 +66,16 @@ record JournalBlock(RecordReader records, BlockStart start, long[] places, int c
         long position = field(height, BATCH_POSITION) + RecordCodec.TYPE_BYTES;
         return carried.containsKey(height)
                 ? Optional.empty()
-                : Optional.of(new BatchLocation(Segments.fileOf(position), Segments.offsetOf(position), batchBytes(height)));
+                : Optional.of(
+                        new BatchLocation(Segments.fileOf(position), Segments.offsetOf(position), batchBytes(height)));
     }
 
     private long endWithin(long afterHeight, Room room) {
         long end = afterHeight;
         long bytes = 0;
-        for (long height = afterHeight + 1; height <= lastHeight() && (end == afterHeight || end < room.untilHeight()); height++) {
+        for (long height = afterHeight + 1;
+                height <= lastHeight() && (end == afterHeight || end < room.untilHeight());
+                height++) {
             bytes += batchBytes(height);
             if (!room.holds(bytes, height - afterHeight) && (end > afterHeight || !room.needsSome())) {
                 break;

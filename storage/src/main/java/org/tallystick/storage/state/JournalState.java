@@ -70,11 +70,13 @@ final class JournalState {
     void apply(Frame frame) {
         for (int i = 0; i < frame.records().size(); i++) {
             switch (frame.records().get(i)) {
-                case JournalRecord.Held(Batch batch) -> partition(batch.partition()).hold(batch, frame.extentOf(i));
+                case JournalRecord.Held(Batch batch) ->
+                    partition(batch.partition()).hold(batch, frame.extentOf(i));
                 case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
                 case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
                 case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> prove(quorum, indexes, frame.extentOf(i));
-                case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), LockProof.of(proof), frame.extentOf(i));
+                case JournalRecord.Adopted(QuorumProof proof) ->
+                    prove(proof.phase(), LockProof.of(proof), frame.extentOf(i));
                 case JournalRecord.Skipped(LogStart start) -> skip(start);
                 case JournalRecord.View view -> {
                     PartitionState partition = partition(view.partition());
@@ -92,7 +94,10 @@ final class JournalState {
     private void prove(Quorum quorum, BitSet indexes, Extent record) {
         for (int next = indexes.nextSetBit(0); next >= 0; next = indexes.nextSetBit(next + 1)) {
             int index = next;
-            prove(quorum.phase(), new LockProof(quorum.bundle().leaves().get(index), () -> quorum.proofOf(index)), record);
+            prove(
+                    quorum.phase(),
+                    new LockProof(quorum.bundle().leaves().get(index), () -> quorum.proofOf(index)),
+                    record);
         }
     }
 
@@ -109,7 +114,8 @@ final class JournalState {
         partition.dropSettled();
         for (HeldBatch link : chain) {
             if (link.batch().checkpoint() != null) {
-                newestCheckpointMillis = Math.max(newestCheckpointMillis, link.batch().header().timeMillis());
+                newestCheckpointMillis =
+                        Math.max(newestCheckpointMillis, link.batch().header().timeMillis());
             }
             if (id == Catalog.GOVERNANCE_PARTITION) {
                 govern(link.batch());
@@ -154,13 +160,23 @@ final class JournalState {
     /** It is quick: tables are shared until they next change, and the encoding is left for later, outside the lock. */
     StateImage takeImage(BiConsumer<GrowingBlock, Retention> toArchive) {
         var images = new ArrayList<PartitionImage>(partitions.size());
-        new TreeMap<>(partitions).forEach((id, partition) -> images.add(partition.takeImage(block -> toArchive.accept(block, catalog.retentionOf(id)))));
-        var header = new StateImage.Header(lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
+        new TreeMap<>(partitions)
+                .forEach((id, partition) ->
+                        images.add(partition.takeImage(block -> toArchive.accept(block, catalog.retentionOf(id)))));
+        var header = new StateImage.Header(
+                lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
         return new StateImage(header, publishers.all(), List.copyOf(governance), images);
     }
 
     RecoveredState recovered() {
-        return new RecoveredState(counter, hasAmnesia, List.copyOf(witnessed.values()), List.copyOf(governance),
-                new TreeMap<>(partitions).values().stream().map(partition -> partition.recovered(publishers)).toList());
+        return new RecoveredState(
+                counter,
+                hasAmnesia,
+                List.copyOf(witnessed.values()),
+                List.copyOf(governance),
+                new TreeMap<>(partitions)
+                        .values().stream()
+                                .map(partition -> partition.recovered(publishers))
+                                .toList());
     }
 }

@@ -18,7 +18,13 @@ import org.tallystick.ledger.proof.LogStart;
  * @param checkpointHeight of the latest checkpoint that names this trim point, or 0
  * @param peersCheckpoint stands in for that after a jump, until the log has caught up with it
  */
-public record LogBounds(ChainHead start, ChainHead head, long skippedTo, long checkpointHeight, @Nullable CertifiedCheckpoint peersCheckpoint) implements Encodable {
+public record LogBounds(
+        ChainHead start,
+        ChainHead head,
+        long skippedTo,
+        long checkpointHeight,
+        @Nullable CertifiedCheckpoint peersCheckpoint)
+        implements Encodable {
     static LogBounds empty(ChainHead genesis) {
         return new LogBounds(genesis, genesis, 0, 0, null);
     }
@@ -34,14 +40,16 @@ public record LogBounds(ChainHead start, ChainHead head, long skippedTo, long ch
 
     LogBounds after(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
-        boolean isOlderThanKnown = peersCheckpoint != null && batch.height() < peersCheckpoint.batch().header().height();
+        boolean isOlderThanKnown = peersCheckpoint != null
+                && batch.height() < peersCheckpoint.batch().header().height();
         return checkpoint == null || isOlderThanKnown || checkpoint.start().height() < start.height()
                 ? new LogBounds(start, batch.head(), skippedTo, checkpointHeight, peersCheckpoint)
                 : new LogBounds(checkpoint.start().head(), batch.head(), skippedTo, batch.height(), null);
     }
 
     static LogBounds read(ByteReader in) {
-        return new LogBounds(ChainHead.read(in), ChainHead.read(in), in.u64(), in.u64(), in.optional(CertifiedCheckpoint::read));
+        return new LogBounds(
+                ChainHead.read(in), ChainHead.read(in), in.u64(), in.u64(), in.optional(CertifiedCheckpoint::read));
     }
 
     @Override

@@ -89,7 +89,9 @@ public final class Memory implements TrimPoints {
             files.save(image);
             isSaveUnfinished = false;
             synchronized (state) {
-                image.partitions.forEach(partition -> partitionOf(partition.partition()).log.onArchivedUpTo(partition.log().bounds().head().height()));
+                image.partitions.forEach(partition -> partitionOf(partition.partition())
+                        .log
+                        .onArchivedUpTo(partition.log().bounds().head().height()));
             }
             saved = image.lastFrame();
         }
@@ -134,7 +136,8 @@ public final class Memory implements TrimPoints {
     /** A block leaves memory only once the archive has it. Like the rest below, this follows a look at the bounds. */
     public Optional<Block> recentBlockHolding(int partition, long height) {
         synchronized (state) {
-            return Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height)).map(block -> block.view(records));
+            return Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height))
+                    .map(block -> block.view(records));
         }
     }
 
@@ -142,7 +145,9 @@ public final class Memory implements TrimPoints {
         synchronized (state) {
             SequenceTable table = partitionOf(partition).log.sequences();
             int row = table.rowOf(state.publishers.find(publisher));
-            return row < 0 ? Optional.empty() : Optional.of(new Publisher(row, table.stateAt(row).nextSequence(), table.lastHeightAt(row)));
+            return row < 0
+                    ? Optional.empty()
+                    : Optional.of(new Publisher(row, table.stateAt(row).nextSequence(), table.lastHeightAt(row)));
         }
     }
 
@@ -150,7 +155,9 @@ public final class Memory implements TrimPoints {
     public List<PublisherId> publishers(int partition) {
         synchronized (state) {
             SequenceTable table = partitionOf(partition).log.sequences();
-            return IntStream.range(0, table.rows()).mapToObj(row -> state.publishers.named(table.publisherAt(row))).toList();
+            return IntStream.range(0, table.rows())
+                    .mapToObj(row -> state.publishers.named(table.publisherAt(row)))
+                    .toList();
         }
     }
 

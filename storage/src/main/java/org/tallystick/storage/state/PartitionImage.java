@@ -11,7 +11,15 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** A partition as a state file holds it. It needs nothing from the journal, so held batches are there in full. */
-record PartitionImage(long view, long askedView, @Nullable Leaf prepared, @Nullable Leaf committed, @Nullable LockProof lock, List<Batch> held, CertifiedLog.Image log) implements Encodable {
+record PartitionImage(
+        long view,
+        long askedView,
+        @Nullable Leaf prepared,
+        @Nullable Leaf committed,
+        @Nullable LockProof lock,
+        List<Batch> held,
+        CertifiedLog.Image log)
+        implements Encodable {
     static PartitionImage empty(ChainHead genesis) {
         return new PartitionImage(0, 0, null, null, null, List.of(), CertifiedLog.Image.empty(genesis));
     }
@@ -21,8 +29,14 @@ record PartitionImage(long view, long askedView, @Nullable Leaf prepared, @Nulla
     }
 
     static PartitionImage read(ByteReader in, int publishers) {
-        return new PartitionImage(in.i64(), in.i64(), in.optional(Leaf::read), in.optional(Leaf::read),
-                in.optional(_ -> LockProof.of(QuorumProof.read(in))), in.list(Integer.MAX_VALUE, Batch::read), CertifiedLog.Image.read(in, publishers));
+        return new PartitionImage(
+                in.i64(),
+                in.i64(),
+                in.optional(Leaf::read),
+                in.optional(Leaf::read),
+                in.optional(_ -> LockProof.of(QuorumProof.read(in))),
+                in.list(Integer.MAX_VALUE, Batch::read),
+                CertifiedLog.Image.read(in, publishers));
     }
 
     @Override

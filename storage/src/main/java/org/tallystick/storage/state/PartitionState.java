@@ -21,8 +21,13 @@ final class PartitionState {
     final CertifiedLog log;
     long view;
     long askedView;
-    @Nullable Leaf prepared;
-    @Nullable Leaf committed;
+
+    @Nullable
+    Leaf prepared;
+
+    @Nullable
+    Leaf committed;
+
     private @Nullable LockProof lock;
     private final Map<Digest, HeldBatch> held = new LinkedHashMap<>(4);
 
@@ -92,11 +97,22 @@ final class PartitionState {
         }
         ChainHead head = log.bounds().head();
         boolean isEmpty = head.height() == 0;
-        return new RecoveredPartition(head.partition(), view, askedView, isEmpty ? null : head, sequences, heldBatches(),
-                prepared, committed, lock == null ? null : lock.cut(), isEmpty ? null : log.summary().copy());
+        return new RecoveredPartition(
+                head.partition(),
+                view,
+                askedView,
+                isEmpty ? null : head,
+                sequences,
+                heldBatches(),
+                prepared,
+                committed,
+                lock == null ? null : lock.cut(),
+                isEmpty ? null : log.summary().copy());
     }
 
     private List<Batch> heldBatches() {
-        return held.isEmpty() ? List.of() : held.values().stream().map(HeldBatch::batch).toList();
+        return held.isEmpty()
+                ? List.of()
+                : held.values().stream().map(HeldBatch::batch).toList();
     }
 }

@@ -32,7 +32,10 @@ final class RecordReader {
 
     ByteBuffer batch(Extent extent, int partition, long height) throws IOException {
         try {
-            var batch = ByteBuffer.wrap(RecordCodec.readBytes(disk, extent), RecordCodec.TYPE_BYTES, extent.length() - RecordCodec.HELD_OVERHEAD_BYTES);
+            var batch = ByteBuffer.wrap(
+                    RecordCodec.readBytes(disk, extent),
+                    RecordCodec.TYPE_BYTES,
+                    extent.length() - RecordCodec.HELD_OVERHEAD_BYTES);
             Piece.requireBatch(batch, partition, height);
             return batch;
         } catch (MalformedException e) {
@@ -44,7 +47,8 @@ final class RecordReader {
         try {
             Digest hash = BatchHeader.read(new ByteReader(batch)).hash();
             JournalRecord record = proof(extent);
-            if (record instanceof JournalRecord.Adopted(QuorumProof proof) && proof.leaf().batchHash().equals(hash)) {
+            if (record instanceof JournalRecord.Adopted(QuorumProof proof)
+                    && proof.leaf().batchHash().equals(hash)) {
                 return proof;
             }
             if (record instanceof JournalRecord.Proven(Quorum quorum, BitSet indexes)) {

@@ -33,7 +33,8 @@ public final class StateFiles {
             try {
                 return ByteReader.decode(SealedFile.readFooter(disk, file), StateImage::read);
             } catch (MalformedException e) {
-                notes.accept(disk.describe(file) + " is damaged (" + e.getMessage() + "). The node starts from an earlier state.");
+                notes.accept(disk.describe(file) + " is damaged (" + e.getMessage()
+                        + "). The node starts from an earlier state.");
                 damaged.add(kept.removeLast());
             }
         }

@@ -14,21 +14,37 @@ import org.tallystick.storage.journal.FrameHeader;
 
 /** All that the journal added up to after one frame: the contents of a state file. */
 public final class StateImage {
-    public static final StateImage EMPTY = new StateImage(new Header(FrameHeader.NONE, 0, false, 0, List.of()), List.of(), List.of(), List.of());
+    public static final StateImage EMPTY =
+            new StateImage(new Header(FrameHeader.NONE, 0, false, 0, List.of()), List.of(), List.of(), List.of());
 
     final Header header;
     final List<PublisherId> publishers;
     final List<Batch> governance;
     final List<PartitionImage> partitions;
 
-    record Header(FrameHeader lastFrame, long counter, boolean hasAmnesia, long newestCheckpointMillis, List<Signed<Statement.Progress>> witnessed) implements Encodable {
+    record Header(
+            FrameHeader lastFrame,
+            long counter,
+            boolean hasAmnesia,
+            long newestCheckpointMillis,
+            List<Signed<Statement.Progress>> witnessed)
+            implements Encodable {
         static Header read(ByteReader in) {
-            return new Header(FrameHeader.read(in), in.i64(), in.bool(), in.u64(), in.list(256, _ -> Signed.read(in, Statement.Progress.class)));
+            return new Header(
+                    FrameHeader.read(in),
+                    in.i64(),
+                    in.bool(),
+                    in.u64(),
+                    in.list(256, _ -> Signed.read(in, Statement.Progress.class)));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.put(lastFrame).i64(counter).bool(hasAmnesia).i64(newestCheckpointMillis).list(witnessed);
+            out.put(lastFrame)
+                    .i64(counter)
+                    .bool(hasAmnesia)
+                    .i64(newestCheckpointMillis)
+                    .list(witnessed);
         }
     }
 
@@ -46,7 +62,11 @@ public final class StateImage {
     static StateImage read(ByteReader in) {
         Header header = Header.read(in);
         List<PublisherId> publishers = in.list(Integer.MAX_VALUE, PublisherId::read);
-        return new StateImage(header, publishers, in.list(Integer.MAX_VALUE, Batch::read), in.list(Integer.MAX_VALUE, _ -> PartitionImage.read(in, publishers.size())));
+        return new StateImage(
+                header,
+                publishers,
+                in.list(Integer.MAX_VALUE, Batch::read),
+                in.list(Integer.MAX_VALUE, _ -> PartitionImage.read(in, publishers.size())));
     }
 
     void writeTo(SealedFile file) throws IOException {
