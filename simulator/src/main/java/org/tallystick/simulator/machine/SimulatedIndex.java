@@ -44,7 +44,9 @@ final class SimulatedIndex implements KeyValueStore {
     }
 
     private void keepFirst(int writes) {
-        unflushed.subList(0, writes).forEach(write -> write.forEach(entry -> flushed.compute(entry.key(), (_, _) -> entry.value())));
+        unflushed
+                .subList(0, writes)
+                .forEach(write -> write.forEach(entry -> flushed.compute(entry.key(), (_, _) -> entry.value())));
         unflushed.clear();
     }
 
