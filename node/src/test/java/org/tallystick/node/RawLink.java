@@ -1,7 +1,5 @@
 package org.tallystick.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +42,9 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
     }
 
     void send(Encodable message) {
-        assertThat(trySend(message)).as("the connection takes the message").isTrue();
+        if (!trySend(message)) {
+            throw new AssertionError("The message was not sent. Closed by: " + closed.getNow(null));
+        }
     }
 
     boolean trySend(Encodable message) {

@@ -1,7 +1,5 @@
 package org.tallystick.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,9 +97,9 @@ final class TestApp {
                     verifier.verify(logged.proof());
                     return logged.proof().firstOffset();
                 }
-                assertThat(deadline - System.nanoTime())
-                        .as("time left after %s", answer)
-                        .isPositive();
+                if (System.nanoTime() - deadline > 0) {
+                    throw new AssertionError("Still " + answer);
+                }
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
             }
         }
