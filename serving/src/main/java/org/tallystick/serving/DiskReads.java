@@ -3,7 +3,6 @@ package org.tallystick.serving;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.wire.Problem;
 
@@ -26,13 +25,13 @@ final class DiskReads {
             int partition, long height, Function<LogReader, Runnable> work, Consumer<Problem> onFailure, int retries) {}
 
     private final Shard shard;
-    private final Consumer<IntSupplier> readers;
+    private final Consumer<DiskTask> readers;
     private final int maxRunning;
     private final ArrayDeque<Queue> turns = new ArrayDeque<>();
     private int running;
     private int unfinished;
 
-    DiskReads(Shard shard, Consumer<IntSupplier> readers, int maxRunning) {
+    DiskReads(Shard shard, Consumer<DiskTask> readers, int maxRunning) {
         this.shard = shard;
         this.readers = readers;
         this.maxRunning = maxRunning;

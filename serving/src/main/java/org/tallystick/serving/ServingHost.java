@@ -2,7 +2,6 @@ package org.tallystick.serving;
 
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
@@ -17,11 +16,11 @@ public interface ServingHost {
 
     /**
      * The same for reads of old history, which may take long and are never urgent. A host that runs them on threads of
-     * their own keeps them from delaying the others. The task returns the bytes that it read, for pacing. A shard has at
+     * their own keeps them from delaying the others. It may also pace them. A shard has at
      * most 4 unfinished.
      */
-    default void readBacklog(IntSupplier task) {
-        read(task::getAsInt);
+    default void readBacklog(DiskTask task) {
+        read(task::run);
     }
 
     /** Runs a short task on the replica's thread. A connection has at most one unfinished. Drops none. */

@@ -59,7 +59,7 @@ public final class Shard {
         this.unread = new Unread(shardCount);
         this.acknowledgements = new Acknowledgements(counters);
         this.history = history;
-        this.promptReads = new DiskReads(this, task -> host.read(task::getAsInt), MAX_PROMPT_READS);
+        this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
     }
 

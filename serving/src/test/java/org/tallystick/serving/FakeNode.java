@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
@@ -256,8 +255,8 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public void readBacklog(IntSupplier task) {
-        backlogReads.add(task::getAsInt);
+    public void readBacklog(DiskTask task) {
+        backlogReads.add(task::run);
     }
 
     @Override

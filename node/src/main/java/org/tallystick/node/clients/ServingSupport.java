@@ -3,7 +3,6 @@ package org.tallystick.node.clients;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
@@ -12,6 +11,7 @@ import org.tallystick.node.work.Inbox;
 import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.ServingHost;
 
 /** What serving asks of the node: a bounded way to the replica's thread, and threads that may wait for the disk. */
@@ -51,7 +51,7 @@ public final class ServingSupport implements ServingHost {
     }
 
     @Override
-    public void readBacklog(IntSupplier task) {
+    public void readBacklog(DiskTask task) {
         readers.readBacklog(task);
     }
 

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.serving.DiskTask;
 
 /** The threads that read old batches for clients, and where every reader reports damage. */
 public final class Readers implements AutoCloseable {
@@ -35,12 +35,12 @@ public final class Readers implements AutoCloseable {
     }
 
     /** For subscribers that are far behind. However many they are, they get these threads and no more. */
-    public void readBacklog(IntSupplier read) {
+    public void readBacklog(DiskTask read) {
         forBacklogs.execute(() -> {
             while (!forBacklogs.isShutdown() && !pace.mayRead(System.nanoTime())) {
                 LockSupport.parkNanos(PACE_POLL_NANOS);
             }
-            pace.onRead(read.getAsInt());
+            pace.onRead(read.run());
         });
     }
 
