@@ -18,11 +18,16 @@ final class Allowances {
 
     private final int self;
     private final long[] byOrigin;
+    private final long[] byLocalIssuer;
+    private final long guestBytes;
     private final Map<PublisherId, Long> byLocalPublisher = new HashMap<>();
 
     Allowances(Seat seat) {
         self = seat.member();
         byOrigin = new long[seat.size()];
+        byLocalIssuer = new long[seat.size()];
+        // A member can invent any number of apps, so those of all the liars together must leave half for the rest.
+        guestBytes = LOCAL_BYTES / (2L * seat.maxFaulty());
     }
 
     boolean hasRoom(Backlog.Request request, boolean isNext) {
@@ -30,7 +35,9 @@ final class Allowances {
         if (request.origin() != self) {
             return byOrigin[request.origin()] < PEER_BYTES + reserve;
         }
+        int issuer = request.header().publisher().app().member();
         return byOrigin[self] < LOCAL_BYTES + reserve
+                && (issuer == self || byLocalIssuer[issuer] < guestBytes + reserve / 8)
                 && byLocalPublisher.getOrDefault(request.header().publisher(), 0L) < PUBLISHER_BYTES + reserve / 4;
     }
 
@@ -46,6 +53,7 @@ final class Allowances {
         long bytes = sign * (request.submission().sizeBytes() + OVERHEAD_BYTES);
         byOrigin[request.origin()] += bytes;
         if (request.origin() == self) {
+            byLocalIssuer[request.header().publisher().app().member()] += bytes;
             byLocalPublisher.merge(request.header().publisher(), bytes, (a, b) -> a + b == 0 ? null : a + b);
         }
     }

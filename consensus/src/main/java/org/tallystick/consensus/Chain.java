@@ -8,7 +8,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -29,17 +28,18 @@ final class Chain {
     private LogSummary summary;
     private final Map<PublisherId, SequenceState> certifiedSequences;
 
-    /** Every uncertified batch on the disk. Those of abandoned views stay, as a later view may inherit them. */
-    private final Map<Digest, Batch> held = new HashMap<>();
+    private final PublisherCount certifiedPublishers;
+    private final HeldBatches held;
 
     /** The one line of held batches that this replica backs in its present view, and the sequences after them. */
     private final ArrayDeque<Batch> backed = new ArrayDeque<>(2);
 
     private final Map<PublisherId, SequenceState> backedSequences = new HashMap<>();
     private long backedBytes;
-    private int backedNewPublishers;
+    private PublisherCount publishersAtTip;
 
     Chain(
+            Context context,
             Retention retention,
             ChainHead certified,
             LogSummary summary,
@@ -49,7 +49,11 @@ final class Chain {
         this.summary = summary.copy();
         this.certified = certified;
         this.certifiedSequences = new HashMap<>(sequences);
-        held.forEach(this::hold);
+        certifiedPublishers = new PublisherCount(context.seat.size());
+        sequences.keySet().forEach(certifiedPublishers::add);
+        publishersAtTip = certifiedPublishers.copy();
+        this.held = new HeldBatches(context.custody);
+        held.forEach(batch -> hold(batch, Custody.NOBODY));
     }
 
     Retention retention() {
@@ -83,29 +87,28 @@ final class Chain {
         return state != null ? state : certifiedSequence(publisher);
     }
 
-    /** How many more publishers the partition has room for after the tip. */
-    int roomForPublishers() {
-        return Limits.MAX_PUBLISHERS_PER_PARTITION - certifiedSequences.size() - backedNewPublishers;
+    /** A copy, for trying out a batch that would follow the tip. */
+    PublisherCount publishersAtTip() {
+        return publishersAtTip.copy();
     }
 
     boolean isFullFor(PublisherId publisher) {
-        return certifiedSequences.size() >= Limits.MAX_PUBLISHERS_PER_PARTITION
-                && !certifiedSequences.containsKey(publisher);
+        return !certifiedPublishers.hasRoomFor(publisher) && !certifiedSequences.containsKey(publisher);
     }
 
     /** True if each slice is its publisher's next, were the batch added at the tip. */
     boolean isInSequence(Batch batch) {
         var inBatch = new HashMap<PublisherId, SequenceState>();
-        int room = roomForPublishers();
+        PublisherCount publishers = publishersAtTip();
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             SequenceState before = inBatch.put(header.publisher(), SequenceState.after(header));
-            if (!(before != null ? before : sequenceAtTip(header.publisher())).isFollowedBy(header)) {
+            if (!(before != null ? before : sequenceAtTip(header.publisher())).isFollowedBy(header)
+                    || !publishers.admit(header)) {
                 return false;
             }
-            room -= header.firstSequence() == 0 ? 1 : 0;
         }
-        return room >= 0;
+        return true;
     }
 
     long checkpointDueAtMillis() {
@@ -133,8 +136,8 @@ final class Chain {
     }
 
     /** Returns false if it was held already. */
-    boolean hold(Batch batch) {
-        return held.putIfAbsent(batch.hash(), batch) == null;
+    boolean hold(Batch batch, int chargedTo) {
+        return held.add(batch, chargedTo);
     }
 
     /**
@@ -176,7 +179,7 @@ final class Chain {
         backedBytes += next.sizeBytes();
         for (Slice slice : next.slices()) {
             backedSequences.put(slice.header().publisher(), SequenceState.after(slice.header()));
-            backedNewPublishers += slice.header().firstSequence() == 0 ? 1 : 0;
+            publishersAtTip.admit(slice.header());
         }
     }
 
@@ -184,7 +187,7 @@ final class Chain {
         backed.clear();
         backedSequences.clear();
         backedBytes = 0;
-        backedNewPublishers = 0;
+        publishersAtTip = certifiedPublishers.copy();
         path.forEach(this::back);
     }
 
@@ -194,8 +197,10 @@ final class Chain {
         summary = LogSummary.at(start);
         certifiedSequences.clear();
         start.sequences().forEach(entry -> certifiedSequences.put(entry.publisher(), SequenceState.of(entry)));
+        certifiedPublishers.clear();
+        certifiedSequences.keySet().forEach(certifiedPublishers::add);
         backOnly(List.of());
-        held.values().removeIf(batch -> batch.height() <= certified.height());
+        held.keepDescendantsOf(certified);
     }
 
     /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
@@ -212,14 +217,17 @@ final class Chain {
                 SequenceState state = SequenceState.after(slice.header());
                 certifiedSequences.put(slice.header().publisher(), state);
                 backedSequences.remove(slice.header().publisher(), state);
-                backedNewPublishers -= wasBacked && slice.header().firstSequence() == 0 ? 1 : 0;
+                certifiedPublishers.admit(slice.header());
+                if (!wasBacked) {
+                    publishersAtTip.admit(slice.header());
+                }
             }
             summary.add(batch, retention, _ -> {});
             held.remove(batch.hash());
             certified = batch.head();
         }
         if (held.size() > backed.size()) {
-            held.values().removeIf(rival -> rival.height() <= certified.height());
+            held.keepDescendantsOf(certified);
         }
     }
 }

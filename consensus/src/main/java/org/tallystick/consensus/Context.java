@@ -12,6 +12,7 @@ final class Context {
     final long boot;
     final Effects effects;
     final Outbox outbox;
+    final Custody custody;
 
     /** Monotonic, in microseconds. */
     long now;
@@ -34,6 +35,7 @@ final class Context {
         this.boot = boot;
         this.effects = effects;
         this.outbox = new Outbox(tuning, boot, counter, effects);
+        this.custody = new Custody(seat.size());
     }
 
     /** False while the disk is too slow or too full. The replica catches up later. */

@@ -129,14 +129,15 @@ final class Ordering {
         Chain chain = partition.chain;
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
         if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
-            if (!isNext(chain, slot.batch)) {
+            int leader = slot.round.proposer;
+            if (!isNext(chain, slot.batch) || (leader != context.self() && !context.custody.hasRoomFor(leader))) {
                 return;
             }
             if (!isValid(partition, slot)) {
                 slot.isRejected = true;
                 return;
             }
-            partition.hold(slot.batch);
+            partition.hold(slot.batch, leader);
             chain.back(slot.batch);
             partition.markChanged();
         }

@@ -58,6 +58,7 @@ final class Partition {
         this.createdAt = createdAt;
         ChainHead genesis = ChainHead.genesis(context.seat.roster().exchange(), id);
         chain = new Chain(
+                context,
                 retention,
                 Objects.requireNonNullElse(stored.certified(), genesis),
                 Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
@@ -132,13 +133,25 @@ final class Partition {
         return leader == context.self() && !mayPropose && (isStarted || timers.viewEnteredAt == Context.NEVER);
     }
 
+    /** True if something that the last leader was replaced for is still waiting. */
+    boolean hasInheritedWork() {
+        return timers.isFromBeforeThisLeader(timers.unfinishedSince)
+                || timers.isFromBeforeThisLeader(timers.checkpointDueSince)
+                || backlogs.values().stream().anyMatch(backlog -> timers.isFromBeforeThisLeader(backlog.since));
+    }
+
     /** True if some batch may be committed and still lacks its certificate. */
     boolean hasUnfinishedBatches() {
         return Math.max(lock.leaf().height(), Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
     }
 
+    /** Holds a batch that a quorum stands behind. */
     void hold(Batch batch) {
-        if (chain.hold(batch)) {
+        hold(batch, Custody.NOBODY);
+    }
+
+    void hold(Batch batch, int onTheWordOf) {
+        if (chain.hold(batch, onTheWordOf)) {
             context.outbox.record(new JournalRecord.Held(batch));
         }
     }

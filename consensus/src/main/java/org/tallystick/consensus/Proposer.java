@@ -153,13 +153,13 @@ final class Proposer {
     private List<Submission> choose(Partition partition) {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
-        int room = partition.chain.roomForPublishers();
+        PublisherCount publishers = partition.chain.publishersAtTip();
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = partition.chain.sequenceAtTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
-                if (state.nextSequence() == 0 && room-- <= 0) {
+                if (!publishers.admit(next.header())) {
                     break;
                 }
                 bytes += next.submission().sizeBytes();

@@ -26,6 +26,10 @@ final class Timers {
         }
     }
 
+    boolean isFromBeforeThisLeader(long since) {
+        return since != Context.NEVER && since <= leaderSince;
+    }
+
     void onCertificate() {
         unfinishedSince = Context.NEVER;
         failedLeaders = 0;

@@ -73,11 +73,13 @@ final class ViewChanges {
         if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk()) {
             asks[member] = new Ballots.Ask(view, blames, context.now);
         }
-        // A leader's own word is enough to give up its view.
+        // A leader's own word is enough to give up its view, but not to pass on work that it was brought in to do. Two
+        // liars who follow each other in the succession would pass it back and forth for ever.
         if (!blames
                 && member == partition.leader()
                 && view <= partition.view() + context.seat.size()
-                && peers.isFit(partition.leaderOf(view))) {
+                && peers.isFit(partition.leaderOf(view))
+                && (partition.leaderOf(view) == member || !partition.hasInheritedWork())) {
             plan(partition, view);
         }
         tally(partition);

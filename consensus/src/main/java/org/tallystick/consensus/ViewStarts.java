@@ -23,12 +23,14 @@ final class ViewStarts {
 
     private final Context context;
     private final Settlement settlement;
+    private final Rations rations;
     private final Set<Partition> waiting = new LinkedHashSet<>();
     private final List<NewView> toBroadcast = new ArrayList<>();
 
     ViewStarts(Context context, Settlement settlement) {
         this.context = context;
         this.settlement = settlement;
+        this.rations = new Rations(context);
     }
 
     boolean wantsReport(Partition partition, Statement.Report report) {
@@ -61,17 +63,19 @@ final class ViewStarts {
 
     void onViewQuery(int member, Partition partition) {
         NewView start = partition.leader() == context.self() ? partition.ballots().start : null;
-        if (start != null) {
+        if (start != null && rations.allows(member)) {
+            rations.spend(member, 0);
             context.effects.send(member, new NewViews(List.of(start)));
         }
     }
 
     void onLockQuery(int member, Partition partition, long askerHeight) {
         Lock lock = partition.lock();
-        List<Batch> path = partition.chain.pathTo(lock.leaf());
+        List<Batch> path = rations.allows(member) ? partition.chain.pathTo(lock.leaf()) : null;
         if (lock.proof() != null && path != null) {
             List<Batch> missing =
                     path.stream().filter(batch -> batch.height() > askerHeight).toList();
+            rations.spend(member, missing.stream().mapToLong(Batch::sizeBytes).sum());
             context.effects.send(member, new LockChain(lock.proof().get(), missing));
         }
     }

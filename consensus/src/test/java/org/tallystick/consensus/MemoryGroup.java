@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
@@ -21,6 +23,7 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -54,6 +57,7 @@ final class MemoryGroup {
     private record Event(long at, long order, Runnable action) {}
 
     final List<Host> hosts = new ArrayList<>();
+    final Roster roster;
     long now;
     long flushes;
 
@@ -62,7 +66,7 @@ final class MemoryGroup {
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final SignatureCache signatures = new SignatureCache(1 << 16);
     private final List<PrivateKeys> keys;
-    private final Roster roster;
+    private final List<SigningKey> authorities;
     private final PrivateKeys appKeys = PrivateKeys.generate(random);
     private final Credential credential;
     private long order;
@@ -71,7 +75,7 @@ final class MemoryGroup {
         keys = IntStream.range(0, size)
                 .mapToObj(_ -> PrivateKeys.generate(random))
                 .toList();
-        List<SigningKey> authorities = IntStream.range(0, size)
+        authorities = IntStream.range(0, size)
                 .mapToObj(_ -> SigningKey.generate(random))
                 .toList();
         var address = new Address("localhost", 1);
@@ -114,6 +118,30 @@ final class MemoryGroup {
         });
     }
 
+    /** One signed request: the first slice of each of several publishers, whose app {@code issuer} vouches for. */
+    List<Submission> firstSlices(int issuer, int partition, IntStream instances, byte[] record) {
+        return slices(issuer, partition, instances, 0, record);
+    }
+
+    List<Submission> slices(int issuer, int partition, IntStream instances, long sequence, byte[] record) {
+        var issued = Credential.issue(
+                roster.exchange(), authorities.get(issuer), new AppId(issuer, "other-app", appKeys.publicKeys()));
+        var records = Records.of(List.of(record));
+        List<SliceHeader> headers = instances
+                .mapToObj(i ->
+                        new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
+                .toList();
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        return IntStream.range(0, headers.size())
+                .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
+                .map(slice -> new Submission(slice, Admission.of(issued, List.of(), slice)))
+                .toList();
+    }
+
+    long wallMillis() {
+        return 1_800_000_000_000L + now / 1000;
+    }
+
     void wipeAndRestart(int member) {
         hosts.get(member).isUp = false;
         hosts.set(member, new Host(member));
@@ -146,6 +174,9 @@ final class MemoryGroup {
         final List<Refusal> refusals = new ArrayList<>();
         final List<SliceHeader> passed = new ArrayList<>();
         boolean isUp = true;
+        long heldBytes;
+        /** Sees all that the replica sends, and may keep it back. */
+        Predicate<PeerMessage> sends = _ -> true;
 
         private final int member;
         private final Inspector inspector;
@@ -156,9 +187,28 @@ final class MemoryGroup {
             this.member = member;
             var seat = new Seat(roster, 0, member);
             inspector = new Inspector(seat, keys.get(member).agreement(), signatures);
-            notary = new Notary(seat, keys.get(member).signing(), _ -> flushes++);
+            notary = new Notary(seat, keys.get(member).signing(), this::sync);
             replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
             later(0, () -> {});
+        }
+
+        private void sync(List<JournalRecord> records) {
+            flushes++;
+            for (JournalRecord record : records) {
+                heldBytes += record instanceof JournalRecord.Held(Batch batch) ? batch.sizeBytes() : 0;
+            }
+        }
+
+        void submit(List<Submission> slices) {
+            later(
+                    0,
+                    () -> slices.forEach(slice ->
+                            replica.onSubmission(inspector.inspect(slice).orElseThrow())));
+        }
+
+        /** Signs a statement that the replica never made, and sends it to its peers. */
+        void lie(Statement statement) {
+            broadcast(Envelope.sign(roster, 0, member, keys.get(member).signing(), List.of(statement)));
         }
 
         long height(int partition) {
@@ -170,7 +220,7 @@ final class MemoryGroup {
         private void later(long micros, Runnable input) {
             events.add(new Event(now + micros, order++, () -> {
                 if (isUp) {
-                    replica.setTime(now, 1_800_000_000_000L + now / 1000);
+                    replica.setTime(now, wallMillis());
                     input.run();
                     long next = replica.finishTurn();
                     if (next < wakeAt || wakeAt <= now) {
@@ -183,6 +233,12 @@ final class MemoryGroup {
 
         @Override
         public void send(int to, PeerMessage message) {
+            if (sends.test(message)) {
+                deliver(to, message);
+            }
+        }
+
+        void deliver(int to, PeerMessage message) {
             Host peer = hosts.get(to);
             peer.later(TRIP_MICROS, () -> {
                 try {

@@ -15,7 +15,7 @@ public final class Limits {
     public static final int MAX_BATCH_BYTES = 2 * MIB;
     public static final int MAX_BUNDLE_LEAVES = 1024;
 
-    /** A partition remembers each publisher for ever, and a rebuilding replica gets the whole table in one message. */
+    /** A partition remembers each publisher for ever, and a rebuilding replica gets the whole table in one message. Each member's apps may have an equal share. */
     public static final int MAX_PUBLISHERS_PER_PARTITION = 40_000;
 
     /** The longest run of batches that may depend on one certificate. */

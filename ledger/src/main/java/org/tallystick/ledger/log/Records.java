@@ -5,6 +5,7 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -14,13 +15,27 @@ import org.tallystick.ledger.crypto.Sha256;
 
 /** The records of one slice, kept as they travel, with their hashes. To a broker a record is only bytes. */
 public final class Records implements Encodable {
+    /** About what a hash takes on the heap. */
+    private static final int KEPT_HASH_BYTES = 48;
+
     private final byte[] body;
-    private final List<Digest> hashes = new ArrayList<>(1);
+    private final int count;
+    /** Null where they would outweigh the records. Every allowance counts bytes as sent, so empty records must not swell. */
+    private final @Nullable List<Digest> hashes;
+
     private final Digest root;
 
     private Records(byte[] body) {
         require(body.length > 0 && body.length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is empty or too large");
         this.body = body;
+        List<Digest> all = hashEach(body);
+        count = all.size();
+        hashes = count == 1 || count * KEPT_HASH_BYTES <= body.length ? all : null;
+        root = MerkleTree.rootOf(all);
+    }
+
+    private static List<Digest> hashEach(byte[] body) {
+        var hashes = new ArrayList<Digest>(1);
         var in = new ByteReader(body);
         while (in.remaining() > 0) {
             require(hashes.size() < Limits.MAX_SLICE_RECORDS, "a slice has too many records");
@@ -28,7 +43,7 @@ public final class Records implements Encodable {
             in.skip(length);
             hashes.add(Sha256.hash(Sha256.Domain.TREE_LEAF, body, in.position() - length, length));
         }
-        root = MerkleTree.rootOf(hashes);
+        return hashes;
     }
 
     public static Records of(List<byte[]> records) {
@@ -43,11 +58,11 @@ public final class Records implements Encodable {
     }
 
     public int count() {
-        return hashes.size();
+        return count;
     }
 
     public List<Digest> hashes() {
-        return Collections.unmodifiableList(hashes);
+        return Collections.unmodifiableList(hashes != null ? hashes : hashEach(body));
     }
 
     public Digest root() {

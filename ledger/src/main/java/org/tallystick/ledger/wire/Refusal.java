@@ -13,6 +13,6 @@ public enum Refusal {
     SEQUENCE_GAP,
     /** The node's disk is nearly full. */
     DISK_FULL,
-    /** The publisher is new to a partition that has as many publishers as it may. */
+    /** The publisher is new to a partition in which its member's apps have as many publishers as they may. */
     TOO_MANY_PUBLISHERS
 }
