@@ -5,9 +5,11 @@ import java.util.List;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 
 /** Rebuilds pieces of a hash chain, so that a forgery is well formed. */
 final class Chains {
@@ -19,16 +21,42 @@ final class Chains {
         return new ChainHead(header.partition(), header.height() - 1, header.firstOffset(), 0, 0, header.parent());
     }
 
-    /** A batch like {@code model}, with another parent, time or contents. */
+    /** A batch like {@code model}, with another parent, time or slices. A checkpoint keeps its contents. */
     static Batch like(Batch model, ChainHead parent, long laterByMillis, List<Slice> slices) {
         BatchHeader header = model.header();
-        return Batch.after(
-                parent,
+        long time = header.timeMillis() + laterByMillis;
+        return model.checkpoint() instanceof Checkpoint checkpoint
+                ? Batch.checkpointAfter(
+                        parent, header.group(), header.epoch(), time, header.governanceHeight(), checkpoint)
+                : Batch.after(parent, header.group(), header.epoch(), time, header.governanceHeight(), slices);
+    }
+
+    /** A checkpoint batch that trims more than the true one. */
+    static Batch falsified(Batch model, Checkpoint truth) {
+        BatchHeader header = model.header();
+        return Batch.checkpointAfter(
+                before(model),
                 header.group(),
                 header.epoch(),
-                header.timeMillis() + laterByMillis,
+                header.timeMillis(),
                 header.governanceHeight(),
-                slices);
+                falsified(truth));
+    }
+
+    /** It trims all that there is, and one offset more. */
+    static Checkpoint falsified(Checkpoint truth) {
+        Snapshot here = truth.here();
+        ChainHead head = here.head();
+        var beyond = new ChainHead(
+                head.partition(),
+                head.height(),
+                head.nextOffset() + 1,
+                head.timeMillis(),
+                head.governanceHeight(),
+                head.hash());
+        return new Checkpoint(
+                here,
+                new Snapshot(beyond, here.totalBytes(), here.historyRoot(), here.publishers(), here.sequencesRoot()));
     }
 
     /** A slice with other records and the hashes to match. Its publisher's signature no longer fits. */

@@ -119,6 +119,10 @@ public final class Equivocator {
     /** One millisecond later, and with the first publisher's slices moved last. An honest leader might have made it. */
     private Proposal.Entry rivalOf(Proposal.Entry entry) {
         Batch batch = entry.batch();
+        if (batch.checkpoint() != null) {
+            // Its contents follow from its parent, so only its time can differ.
+            return new Proposal.Entry(entry.view(), Chains.like(batch, Chains.before(batch), 1, List.of()), List.of());
+        }
         PublisherId first = batch.slices().getFirst().header().publisher();
         List<Integer> order = IntStream.range(0, batch.slices().size())
                 .boxed()

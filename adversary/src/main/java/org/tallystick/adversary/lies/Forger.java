@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Bundle;
@@ -84,7 +85,10 @@ public final class Forger {
         ChainHead head = Chains.before(batches.get(victim));
         for (int i = victim; i < batches.size(); i++) {
             Batch batch = batches.get(i);
-            rewritten.add(Chains.like(batch, head, 0, i == victim ? edited(batch, edit) : batch.slices()));
+            rewritten.add(
+                    i == victim && batch.checkpoint() instanceof Checkpoint truth
+                            ? Chains.falsified(batch, truth)
+                            : Chains.like(batch, head, 0, i == victim ? edited(batch, edit) : batch.slices()));
             head = rewritten.getLast().head();
         }
         return rewritten;
@@ -112,7 +116,7 @@ public final class Forger {
         Seat seat = liar.seat();
         Batch batch =
                 Batch.after(head, seat.groupId(), seat.roster().epoch(), System.currentTimeMillis(), 0, List.of(slice));
-        return new CertifiedRange(List.of(batch), certificate(batch.header(), null, any(Cover.values())));
+        return new CertifiedRange(List.of(batch), certificate(batch.header(), null));
     }
 
     /** An acknowledgement for a slice that is not in the log. */
@@ -147,7 +151,12 @@ public final class Forger {
                 real.governanceHeight(),
                 real.slicesRoot(),
                 real.parent());
-        return new CertifiedHeader(List.of(moved), certificate(moved, truth.certificate(), any(Cover.values())));
+        return new CertifiedHeader(List.of(moved), certificate(moved, truth.certificate()));
+    }
+
+    /** A false certificate of any kind. {@code truth} is a real one to borrow from. */
+    QuorumProof certificate(BatchHeader header, @Nullable QuorumProof truth) {
+        return certificate(header, truth, any(Cover.values()));
     }
 
     private QuorumProof certificate(BatchHeader header, @Nullable QuorumProof truth, Cover cover) {

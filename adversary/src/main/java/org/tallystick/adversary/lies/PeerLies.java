@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.Switchboard;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
@@ -19,12 +20,14 @@ import org.tallystick.ledger.proof.CertifiedRange;
 public final class PeerLies {
     private final Liar liar;
     private final Forger forger;
+    private final TrimForger trims;
     private final Equivocator equivocator;
     private final Spammer spammer;
 
     public PeerLies(Liar liar, Spammer spammer) {
         this.liar = liar;
         this.forger = new Forger(liar);
+        this.trims = new TrimForger(liar);
         this.equivocator = new Equivocator(liar);
         this.spammer = spammer;
     }
@@ -71,15 +74,23 @@ public final class PeerLies {
         liar.switches().fire(Fault.TAMPER, 1);
         var random = ThreadLocalRandom.current();
         var ranges = new ArrayList<>(reply.ranges());
+        var starts = new ArrayList<>(reply.starts());
         int victim = random.nextInt(ranges.size());
-        switch (random.nextInt(8)) {
-            case 0 -> {
-                return null;
-            }
-            case 1 -> ranges.remove(victim);
-            default -> ranges.set(victim, forger.forge(ranges.get(victim)));
+        CertifiedRange range = ranges.get(victim);
+        int die = random.nextInt(8);
+        if (die == 0) {
+            return null;
+        } else if (die == 1) {
+            ranges.remove(victim);
+        } else if (die < 5 && !starts.isEmpty()) {
+            starts.set(0, trims.forge(starts.getFirst()));
+        } else if (die == 2 && starts.size() < HistoryQuery.MAX_PARTITIONS) {
+            ranges.set(victim, new CertifiedRange(List.of(range.last()), range.certificate()));
+            starts.add(trims.inventStartBefore(range.last()));
+        } else {
+            ranges.set(victim, forger.forge(range));
         }
-        return new HistoryReply(reply.id(), ranges);
+        return new HistoryReply(reply.id(), ranges, starts);
     }
 
     private PeerMessage tampered(LockChain chain) {

@@ -13,20 +13,27 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
@@ -102,6 +109,19 @@ final class Cast {
                 .toList();
         return new CertifiedRange(
                 batches, new QuorumProof(Phase.ATTEST, bundle.leaves().getFirst(), bundle.pathOf(0), votes));
+    }
+
+    /** The true state of a partition whose only batch is trimmed. */
+    LogStart trimmedThrough(Batch first) {
+        var history = new Accumulator();
+        history.append(first.hash(), _ -> {});
+        List<SequenceEntry> entries = first.slices().stream()
+                .map(slice -> new SequenceEntry(slice.header().publisher(), 0, 1))
+                .toList();
+        var state = new Snapshot(
+                first.head(), first.sizeBytes(), history.root(), entries.size(), new SequenceTree(entries).root());
+        Batch checkpoint = Batch.checkpointAfter(first.head(), 0, 0, 2_000, 0, new Checkpoint(state, state));
+        return new LogStart(CertifiedCheckpoint.of(certified(List.of(checkpoint)), 0), history, entries);
     }
 
     private Slice slice(ChainHead head, int instance) {

@@ -9,6 +9,8 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
@@ -19,16 +21,21 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -75,6 +82,36 @@ class LiesTest {
         for (SignedVote vote : forged.certificate().votes()) {
             cast.verifier().verifyEndorsement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.endorsement());
         }
+    }
+
+    @RepeatedTest(20)
+    void everyFalseTrimDecodesAndFailsVerification() throws Exception {
+        var cast = new Cast(folder);
+        Liar liar = cast.liar(1, Fault.TAMPER);
+        var trims = new TrimForger(liar);
+        Verifier verifier = cast.verifier();
+        Batch records = cast.firstBatch(3);
+        LogStart start = cast.trimmedThrough(records);
+        verifier.verify(start);
+        CertifiedRange sealed = cast.certified(
+                List.of(new Batch(start.trim().batch().header(), start.trim().checkpoint())));
+
+        assertRejected(
+                trims.trimThrough(cast.certified(List.of(records))), CertifiedCheckpoint::read, verifier::verify);
+        assertRejected(trims.forge(start.trim()), CertifiedCheckpoint::read, verifier::verify);
+        assertRejected(trims.forge(start), LogStart::read, verifier::verify);
+        assertRejected(trims.inventStartBefore(cast.batchAfter(records.head())), LogStart::read, verifier::verify);
+        assertRejected(trims.inventExpiry(records.slices().getFirst().header()), SequenceProof::read, verifier::verify);
+        assertRejected(new Forger(liar).forge(sealed), CertifiedRange::read, verifier::verify);
+    }
+
+    private interface Check<T> {
+        void run(T claim) throws InvalidProofException;
+    }
+
+    private static <T extends Encodable> void assertRejected(T lie, Function<ByteReader, T> read, Check<T> check) {
+        T received = ByteReader.decode(lie.encode(), read);
+        assertThatThrownBy(() -> check.run(received)).isInstanceOf(InvalidProofException.class);
     }
 
     @Test
