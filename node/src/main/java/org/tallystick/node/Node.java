@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import org.tallystick.node.upkeep.SpaceWatch;
+import org.tallystick.node.upkeep.Scrubber;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -107,12 +109,14 @@ public final class Node implements AutoCloseable {
         Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
         PeerReads peerReads =
                 own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
-        var inbound =
-                new InboundPeers(seat, inspector, peerLoops, outbound, replicaThread, wiring::fromPeers, statistics);
+        Chores watch = own(new Chores("watch", onFailure), Chores::close);
+ new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
+ new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+ var scrubber = new Scrubber(seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
+ var inbound = new InboundPeers(seat, inspector, peerLoops, outbound, replicaThread, scrubber::onReply, wiring::fromPeers, statistics);
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
-        Chores watch = own(new Chores("watch", onFailure), Chores::close);
-        new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+        
         var clients = new ClientPort(clientLoops, serving, wiring, statistics);
         var effects = new NodeEffects(peers, disk, peerReads, readers, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
@@ -121,6 +125,7 @@ public final class Node implements AutoCloseable {
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         listen("clients", config.clientListen(), address -> clients.listen(address, self, maxClients));
         outbound.start();
+scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);
         LOG.info(
                 "The node of {} in exchange {} listens for peers on {} and for clients on {}, with {}.",

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import java.time.Duration;
+import org.tallystick.node.upkeep.Scrubber;
 import java.nio.file.Path;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
@@ -28,6 +30,7 @@ public record NodeConfig(
         int maxClients,
         int catchUpMibPerSecond,
         Threads threads,
+Scrubber.Pace scrub,
         Tuning tuning) {
 
     /**
@@ -84,10 +87,16 @@ public record NodeConfig(
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
+in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }
 
-    private static Tuning parseTuning(Section in) {
+    private static Scrubber.Pace parseScrub(Section in) {
+ Scrubber.Pace usual = Scrubber.Pace.DEFAULT;
+ return new Scrubber.Pace(in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()), Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
+}
+
+private static Tuning parseTuning(Section in) {
         Tuning usual = Tuning.DEFAULT;
         var tuning = new Tuning(
                 duration(in, "paceMicros", usual.paceMicros()),

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.StoreOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -58,24 +60,24 @@ class LocalExchangeTest {
     }
 
     @Test
-    void aFullDiskStopsItsNodeWithAClearErrorAndLosesNothing() throws Exception {
+    void aDiskThatFillsWithoutWarningStopsItsNodeWithAClearErrorAndLosesNothing() throws Exception {
         try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
             LocalNode victim = exchange.node(2);
-            Path isFull = folder.resolve("full");
-            victim.start(Launch.standard().withMain(NodeWithSmallDisk.class, isFull.toString()));
+            var disk = new NodeWithSmallDisk(folder.resolve("disk"));
+ victim.start(disk.launch());
             exchange.startAll();
             var app = new TestApp(exchange.folder());
             int partition = app.createTopic(0, "releases", 1);
             app.publish(2, app.slice(partition, 0, "before"));
             Process process = victim.process().orElseThrow();
 
-            Files.createFile(isFull);
+            disk.fillUnnoticed();
             app.publish(0, app.slice(partition, 1, "meanwhile"));
             assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
             assertThat(process.exitValue()).isEqualTo(NodeMain.EXIT_FAILED);
             assertThat(victim.log()).contains("No space left on device").doesNotContain("internal error");
 
-            Files.delete(isFull);
+            disk.makeRoom();
             victim.start();
             exchange.awaitCurrent(2);
             assertThat(app.read(2, partition, 2)).containsExactly("before", "meanwhile");
@@ -83,7 +85,46 @@ class LocalExchangeTest {
     }
 
     @Test
-    void sigtermStopsANodeCleanlyAndAloneItServesWhatItHolds() throws InvalidProofException {
+    void aNearlyFullDiskRefusesPublishesAndRecoversWhenThereIsRoom() throws Exception {
+        long reserve = StoreOptions.DEFAULT.reserveBytes();
+        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
+            var disk = new NodeWithSmallDisk(folder.resolve("disk"));
+            LocalNode victim = exchange.node(1);
+            victim.start(disk.launch());
+            exchange.startAll();
+            var app = new TestApp(exchange.folder());
+            int partition = app.createTopic(1, "releases", 1);
+            app.publish(1, app.slice(partition, 0, "with room"));
+
+            disk.leaveFree(reserve * 3 / 2);
+            exchange.await(1, "short of room", status -> status.counters().get("disk.refusing") instanceof Long flag && flag == 1);
+            try (RawLink link = app.connect(1)) {
+                link.send(new ToNode.Publish(List.of(app.slice(partition, 1, "short of room"))));
+                assertThat(link.await(ToClient.Refused.class).reason()).isEqualTo(Refusal.DISK_FULL);
+            }
+            // It led this partition, and still votes and serves.
+            app.publish(0, app.slice(partition, 1, "short of room"));
+            assertThat(app.read(1, partition, 2)).containsExactly("with room", "short of room");
+
+            // Less is left than the others go on to log, so it must stop storing, and must be able to restart.
+            disk.leaveFree(4L * Limits.MIB);
+            victim.kill();
+            victim.start();
+            exchange.await(1, "reachable", _ -> true);
+            for (int sequence = 2; sequence < 10; sequence++) {
+                app.publish(0, app.slice(partition, sequence, new byte[Limits.MIB]));
+            }
+
+            disk.makeRoom();
+            exchange.await(1, "current and with room", status -> status.standing() == Standing.CURRENT && status.counters().get("disk.refusing") instanceof Long flag && flag == 0);
+            assertThat(app.publish(1, app.slice(partition, 10, "with room again"))).isEqualTo(10);
+            assertThat(app.read(1, partition, 11)).hasSize(11);
+            assertThat(victim.log()).contains("refuses publishes", "stores no more batches", "takes publishes again");
+            assertThat(exchange.unexpectedExits()).isEmpty();
+        }
+    }
+
+@Test void sigtermStopsANodeCleanlyAndAloneItServesWhatItHolds() throws InvalidProofException {
         try (var exchange = LocalExchange.start(folder, 4)) {
             var app = new TestApp(exchange.folder());
             int partition = app.createTopic(0, "releases", 1);

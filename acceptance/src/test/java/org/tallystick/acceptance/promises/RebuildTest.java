@@ -1,5 +1,14 @@
 package org.tallystick.acceptance.promises;
 
+import org.tallystick.client.model.ClientOptions;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -55,7 +64,7 @@ class RebuildTest {
                             .as("what it fetched after the power cut")
                             .isLessThan((long) LARGE_BATCHES * Limits.MIB);
                 });
-                awaitStatus(trial, "voted everywhere", status -> status.abstaining() == 0);
+                awaitVoting(trial);
                 load.awaitProgress();
             }
             assertThat(trial.exchange.local().node(REBUILDER).log())
@@ -64,7 +73,97 @@ class RebuildTest {
         }
     }
 
-    private static void awaitFetchedAndSynced(Trial trial, int mebibytes) {
+    @Test
+    void aDiskOlderThanTheTrimPointAndThenAnEmptyOneAreRebuiltFromACheckpoint() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            try (var ticker = new Ticker(trial); var load = Load.start(trial, trial.createTopic("releases", 7))) {
+                Path data = trial.exchange.dataFolder(REBUILDER);
+                Path backup = folder.resolve("backup");
+                load.awaitProgress();
+                ticker.readAt(REBUILDER);
+                trial.during(trial.begin(Fault.CRASH, REBUILDER), () -> ReturningMemberTest.copy(data, backup));
+                awaitVoting(trial);
+                load.awaitProgress();
+
+                trial.during(trial.begin(Fault.TAMPER, LIAR), () -> {
+                    trial.during(trial.begin(Fault.CRASH, REBUILDER), () -> {
+                        ReturningMemberTest.restore(backup, data);
+                        ticker.awaitTrim();
+                    });
+                    awaitVoting(trial);
+                    assertThat(ticker.readAt(REBUILDER)).isPositive();
+
+                    trial.begin(Fault.WIPE, REBUILDER).close();
+                    awaitVoting(trial);
+                    assertThat(ticker.readAt(REBUILDER)).isPositive();
+                });
+
+                // Its votes are needed now, and it can give them only if it knows the ticker's sequence number.
+                trial.during(trial.begin(Fault.CRASH, LIAR, DYING), () -> ticker.readAt(REBUILDER));
+            }
+            trial.judge();
+        }
+    }
+
+    @Test
+    void theScrubFindsRotThatNobodyHasReadAndRepairsItPastALiarAndAFrozenPeer() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            Path config = trial.exchange.folder().configFile(REBUILDER);
+            Files.writeString(config, "{\"scrub\": {\"restSeconds\": 1}," + Files.readString(config).substring(1));
+            trial.begin(Fault.CRASH, REBUILDER).close();
+            awaitVoting(trial);
+            var partitions = trial.createTopic("archive", 7);
+            var archivist = trial.publisherAt(0);
+            var values = new ArrayList<byte[]>();
+            for (TopicPartition partition : partitions) {
+                values.add(archivist.randomBytes(100));
+                Wait.on(archivist.send(partition, OutgoingMessage.of("archive", values.getLast())).receipt());
+                Wait.on(archivist.send(partition).receipt());
+            }
+            try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER)).fromStart(partitions)) {
+                reader.awaitOffsets(trial.acknowledgedEnds());
+            }
+
+            // Member 1 is the first that it asks, and member 2 the second.
+            trial.during(trial.begin(Fault.PAUSE, 1), () -> trial.during(trial.begin(Fault.TAMPER, 2), () -> {
+                values.forEach(value -> Wait.until("the value was on the disk", () -> rot(trial.exchange.dataFolder(REBUILDER), value)));
+                long rounds = counter(awaitStatus(trial, "answered", _ -> true), "scrub.rounds");
+                awaitStatus(trial, "had repaired it all", status -> counter(status, "scrub.rounds") >= rounds + 2
+                        && counter(status, "scrub.repaired") >= values.size() && counter(status, "scrub.damage-waiting") == 0);
+            }));
+            assertThat(trial.exchange.local().node(REBUILDER).log()).contains("is damaged", "has been repaired");
+
+            // The repair lasts: the read-back that follows is from this member alone, after a power cut.
+            trial.begin(Fault.CRASH, REBUILDER).close();
+            trial.judge();
+        }
+    }
+
+    /** Flips a bit in each copy of the value, under the running node. Returns whether it found one. */
+    private static boolean rot(Path data, byte[] value) {
+        String wanted = new String(value, StandardCharsets.ISO_8859_1);
+        boolean isFound = false;
+        try (Stream<Path> files = Files.list(data)) {
+            for (Path file : files.filter(path -> path.getFileName().toString().matches("(journal|history)-.*")).toList()) {
+                String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+                try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    for (int at = content.indexOf(wanted); at >= 0; at = content.indexOf(wanted, at + 1)) {
+                        channel.write(ByteBuffer.wrap(new byte[] {(byte) (value[0] ^ 1)}), at);
+                        isFound = true;
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+        return isFound;
+    }
+
+    private static void awaitVoting(Trial trial) {
+        awaitStatus(trial, "voted everywhere", status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
+    }
+
+private static void awaitFetchedAndSynced(Trial trial, int mebibytes) {
         NodeStatus fetched = awaitStatus(
                 trial,
                 "had fetched some",

@@ -116,7 +116,7 @@ class ReturningMemberTest {
         }
     }
 
-    private static void restore(Path backup, Path data) {
+    static void restore(Path backup, Path data) {
         try (var files = Files.walk(data)) {
             for (Path file : files.toList().reversed()) {
                 Files.delete(file);
@@ -127,7 +127,7 @@ class ReturningMemberTest {
         copy(backup, data);
     }
 
-    private static void copy(Path from, Path to) {
+    static void copy(Path from, Path to) {
         try (var files = Files.walk(from)) {
             for (Path file : files.toList()) {
                 Files.copy(file, to.resolve(from.relativize(file)));

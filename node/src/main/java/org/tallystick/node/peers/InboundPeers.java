@@ -1,5 +1,8 @@
 package org.tallystick.node.peers;
 
+import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.message.HistoryReply;
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -53,6 +56,7 @@ public final class InboundPeers implements Acceptor {
     private final Inspector inspector;
     private final PeerLoops loops;
     private final OutboundPeers outbound;
+private final BiConsumer<Integer, HistoryReply> repairReplies;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
     private final Refusals refusals;
@@ -64,12 +68,13 @@ public final class InboundPeers implements Acceptor {
             PeerLoops loops,
             OutboundPeers outbound,
             ReplicaThread replica,
-            UnaryOperator<PeerReceiver> wiring,
+            BiConsumer<Integer, HistoryReply> repairReplies, UnaryOperator<PeerReceiver> wiring,
             Statistics statistics) {
         this.seat = seat;
         this.inspector = inspector;
         this.loops = loops;
         this.outbound = outbound;
+this.repairReplies = repairReplies;
         refusals = new Refusals(statistics.counter("peers.connections-refused"));
         bytesReceived = statistics.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
@@ -167,7 +172,9 @@ public final class InboundPeers implements Acceptor {
 
     private void inspect(int member, PeerMessage message) {
         try {
-            sender(member).inlet(message.lane()).deliver(inspector.inspect(member, message));
+            Inspected inspected = inspector.inspect(member, message);
+// The replica numbers its queries from 1 up, and repairs count down.
+if (message instanceof HistoryReply reply && reply.id() < 0) { repairReplies.accept(member, reply); } else { sender(member).inlet(message.lane()).deliver(inspected); }
         } catch (InvalidProofException e) {
             reject(member, message.lane(), e.getMessage(), null);
         }

@@ -49,17 +49,14 @@ public final class Repairs {
         this.peers = peers;
     }
 
-    /** The replica numbers its queries from 1 up, and these count down. */
-    public static boolean isForRepair(HistoryReply reply) {
-        return reply.id() < 0;
-    }
+    
 
     /** True once for each query, which bounds the replies that wait for {@link #apply}. Thread-safe. */
     public boolean takesReply(int sender) {
         return askedNanos.remove(sender) != null;
     }
 
-    /** Asks the next peer, if anything is damaged. */
+    /** Asks the next peer, if anything is damaged. The query's ID is negative, unlike the replica's. */
     public void step(long nowNanos) {
         List<Height> places = store.places();
         askedNanos.values().removeIf(asked -> nowNanos - asked > GIVE_UP_NANOS);

@@ -79,7 +79,7 @@ class RepairsTest implements PeerSender, Repairs.Damaged {
     @Override
     public void send(int member, PeerMessage message) {
         var query = (HistoryQuery) ByteReader.decode(message.encode(), PeerMessage::read);
-        assertThat(Repairs.isForRepair(new HistoryReply(query.id(), List.of()))).isTrue();
+        assertThat(query.id()).isNegative();
         asked.add(member);
         askedFor.addAll(query.after());
     }

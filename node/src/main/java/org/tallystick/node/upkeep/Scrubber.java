@@ -1,0 +1,117 @@
+package org.tallystick.node.upkeep;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.work.Chores;
+import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.storage.ScrubProgress;
+import org.tallystick.storage.Store;
+
+/** Reads the whole log again and again, slowly, and has what is damaged replaced from peers. It has one thread. */
+public final class Scrubber implements Repairs.Damaged {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final int STEP_BYTES = Limits.MIB;
+    private static final Duration ASKING_GAP = Duration.ofMillis(500);
+
+    /** A step also ends after some number of partitions, however little they hold. */
+    private static final long LEAST_STEP_BYTES = 64L * Limits.KIB;
+
+    /** @param rest from the start, and from the end of each round, to the next round */
+    public record Pace(int mibPerSecond, Duration rest) {
+        public static final Pace DEFAULT = new Pace(16, Duration.ofMinutes(30));
+    }
+
+    private final Store store;
+    private final Pace pace;
+    private final Chores chores;
+    private final Repairs repairs;
+    private final LongAdder repaired;
+    private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
+    private volatile int damageWaiting;
+    private long roundsBefore = -1;
+    private boolean hasRepairedSinceReport;
+
+    public Scrubber(Seat seat, Store store, PeerSender peers, Pace pace, Chores chores, Statistics statistics) {
+        this.store = store;
+        this.pace = pace;
+        this.chores = chores;
+        repairs = new Repairs(seat, this, peers);
+        repaired = statistics.counter("scrub.repaired");
+        statistics.gauge("scrub.rounds", () -> progress.rounds());
+        statistics.gauge("scrub.partitions-done", () -> progress.partitionsDone());
+        statistics.gauge("scrub.partitions", () -> progress.partitions());
+        statistics.gauge("scrub.bytes-checked", () -> progress.bytesChecked());
+        statistics.gauge("scrub.damage-waiting", () -> damageWaiting);
+    }
+
+    public void start() {
+        chores.after(pace.rest, this::scrub);
+        chores.every(ASKING_GAP, this::askForRepairs);
+    }
+
+    /** Takes an inspected reply to a query for repairs. Any thread may call this. */
+    public void onReply(int sender, HistoryReply reply) {
+        if (repairs.takesReply(sender)) {
+            chores.after(Duration.ZERO, () -> {
+                int helped = repairs.apply(reply);
+                if (helped > 0) {
+                    repaired.add(helped);
+                    hasRepairedSinceReport = true;
+                    askForRepairs();
+                }
+            });
+        }
+    }
+
+    @Override
+    public List<Height> places() {
+        return store.damage();
+    }
+
+    @Override
+    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+        return store.repair(range, start);
+    }
+
+    private void scrub() {
+        long start = System.nanoTime();
+        ScrubProgress before = progress;
+        progress = store.scrub(STEP_BYTES);
+        boolean isFirstStep = roundsBefore < 0;
+        if (!isFirstStep && progress.rounds() > roundsBefore) {
+            LOG.info("The scrub has read the whole log. Damaged places that wait for repair: {}.", store.damage().size());
+            chores.after(pace.rest, this::scrub);
+        } else {
+            long bytes = Math.clamp(progress.bytesChecked() - before.bytesChecked(), LEAST_STEP_BYTES, Limits.MAX_RANGE_BYTES);
+            long pacedNanos = bytes * TimeUnit.SECONDS.toNanos(1) / Limits.MIB / pace.mibPerSecond;
+            // A disk that is slow is busy with live work, so the scrub then leaves it three quarters of the time.
+            chores.after(Duration.ofNanos(Math.max(pacedNanos, 3 * (System.nanoTime() - start))), this::scrub);
+        }
+        roundsBefore = progress.rounds();
+    }
+
+    private void askForRepairs() {
+        int waiting = store.damage().size();
+        if (waiting > 0 && damageWaiting == 0) {
+            LOG.warn("Part of this node's log is damaged. Readers are sent to other members, and it is fetching a good copy. Check the disk.");
+        } else if (waiting == 0 && hasRepairedSinceReport) {
+            LOG.info("All known damage has been repaired with certified copies from other members.");
+            hasRepairedSinceReport = false;
+        }
+        damageWaiting = waiting;
+        repairs.step(System.nanoTime());
+    }
+}
