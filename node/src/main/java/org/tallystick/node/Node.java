@@ -1,7 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.node.upkeep.SpaceWatch;
-import org.tallystick.node.upkeep.Scrubber;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -25,6 +23,8 @@ import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.upkeep.RebuildProgress;
+import org.tallystick.node.upkeep.Scrubber;
+import org.tallystick.node.upkeep.SpaceWatch;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
@@ -110,13 +110,15 @@ public final class Node implements AutoCloseable {
         PeerReads peerReads =
                 own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
- new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
- new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
- var scrubber = new Scrubber(seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
- var inbound = new InboundPeers(seat, inspector, peerLoops, outbound, replicaThread, scrubber::onReply, wiring::fromPeers, statistics);
+        new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
+        new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+        var scrubber = new Scrubber(
+                seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
+        var inbound = new InboundPeers(
+                seat, inspector, peerLoops, outbound, replicaThread, scrubber::onReply, wiring::fromPeers, statistics);
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
-        
+
         var clients = new ClientPort(clientLoops, serving, wiring, statistics);
         var effects = new NodeEffects(peers, disk, peerReads, readers, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
@@ -125,7 +127,7 @@ public final class Node implements AutoCloseable {
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         listen("clients", config.clientListen(), address -> clients.listen(address, self, maxClients));
         outbound.start();
-scrubber.start();
+        scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);
         LOG.info(
                 "The node of {} in exchange {} listens for peers on {} and for clients on {}, with {}.",

@@ -1,14 +1,14 @@
 package org.tallystick.node;
 
-import java.time.Duration;
-import org.tallystick.node.upkeep.Scrubber;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
@@ -30,7 +30,7 @@ public record NodeConfig(
         int maxClients,
         int catchUpMibPerSecond,
         Threads threads,
-Scrubber.Pace scrub,
+        Scrubber.Pace scrub,
         Tuning tuning) {
 
     /**
@@ -87,16 +87,18 @@ Scrubber.Pace scrub,
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
-in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
+                in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }
 
     private static Scrubber.Pace parseScrub(Section in) {
- Scrubber.Pace usual = Scrubber.Pace.DEFAULT;
- return new Scrubber.Pace(in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()), Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
-}
+        Scrubber.Pace usual = Scrubber.Pace.DEFAULT;
+        return new Scrubber.Pace(
+                in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()),
+                Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
+    }
 
-private static Tuning parseTuning(Section in) {
+    private static Tuning parseTuning(Section in) {
         Tuning usual = Tuning.DEFAULT;
         var tuning = new Tuning(
                 duration(in, "paceMicros", usual.paceMicros()),

@@ -1,10 +1,7 @@
 package org.tallystick.node;
 
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.storage.StoreOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.Succession;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -23,6 +21,7 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
+import org.tallystick.storage.StoreOptions;
 
 /** Whole exchanges on real processes, of sizes other than the usual seven. */
 class LocalExchangeTest {
@@ -64,7 +63,7 @@ class LocalExchangeTest {
         try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
             LocalNode victim = exchange.node(2);
             var disk = new NodeWithSmallDisk(folder.resolve("disk"));
- victim.start(disk.launch());
+            victim.start(disk.launch());
             exchange.startAll();
             var app = new TestApp(exchange.folder());
             int partition = app.createTopic(0, "releases", 1);
@@ -97,7 +96,10 @@ class LocalExchangeTest {
             app.publish(1, app.slice(partition, 0, "with room"));
 
             disk.leaveFree(reserve * 3 / 2);
-            exchange.await(1, "short of room", status -> status.counters().get("disk.refusing") instanceof Long flag && flag == 1);
+            exchange.await(
+                    1,
+                    "short of room",
+                    status -> status.counters().get("disk.refusing") instanceof Long flag && flag == 1);
             try (RawLink link = app.connect(1)) {
                 link.send(new ToNode.Publish(List.of(app.slice(partition, 1, "short of room"))));
                 assertThat(link.await(ToClient.Refused.class).reason()).isEqualTo(Refusal.DISK_FULL);
@@ -116,15 +118,22 @@ class LocalExchangeTest {
             }
 
             disk.makeRoom();
-            exchange.await(1, "current and with room", status -> status.standing() == Standing.CURRENT && status.counters().get("disk.refusing") instanceof Long flag && flag == 0);
-            assertThat(app.publish(1, app.slice(partition, 10, "with room again"))).isEqualTo(10);
+            exchange.await(
+                    1,
+                    "current and with room",
+                    status -> status.standing() == Standing.CURRENT
+                            && status.counters().get("disk.refusing") instanceof Long flag
+                            && flag == 0);
+            assertThat(app.publish(1, app.slice(partition, 10, "with room again")))
+                    .isEqualTo(10);
             assertThat(app.read(1, partition, 11)).hasSize(11);
             assertThat(victim.log()).contains("refuses publishes", "stores no more batches", "takes publishes again");
             assertThat(exchange.unexpectedExits()).isEmpty();
         }
     }
 
-@Test void sigtermStopsANodeCleanlyAndAloneItServesWhatItHolds() throws InvalidProofException {
+    @Test
+    void sigtermStopsANodeCleanlyAndAloneItServesWhatItHolds() throws InvalidProofException {
         try (var exchange = LocalExchange.start(folder, 4)) {
             var app = new TestApp(exchange.folder());
             int partition = app.createTopic(0, "releases", 1);

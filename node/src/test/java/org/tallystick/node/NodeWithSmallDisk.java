@@ -56,22 +56,23 @@ public final class NodeWithSmallDisk {
     }
 
     private Disk wrap(Disk real) {
-        return (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-            if (method.getName().equals("freeBytes")) {
-                return take(0) == FULL_UNNOTICED ? PLENTY : take(0);
-            }
-            if (method.getName().equals("write")) {
-                long end = (Long) arguments[1] + ((ByteBuffer) arguments[2]).remaining();
-                if (take(Math.max(0, end - real.size((String) arguments[0]))) < 0) {
-                    throw new IOException("No space left on device");
-                }
-            }
-            try {
-                return method.invoke(real, arguments);
-            } catch (InvocationTargetException e) {
-                throw Objects.requireNonNull(e.getCause());
-            }
-        });
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("freeBytes")) {
+                        return take(0) == FULL_UNNOTICED ? PLENTY : take(0);
+                    }
+                    if (method.getName().equals("write")) {
+                        long end = (Long) arguments[1] + ((ByteBuffer) arguments[2]).remaining();
+                        if (take(Math.max(0, end - real.size((String) arguments[0]))) < 0) {
+                            throw new IOException("No space left on device");
+                        }
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw Objects.requireNonNull(e.getCause());
+                    }
+                });
     }
 
     /** Returns what is left. */

@@ -1,24 +1,24 @@
 package org.tallystick.acceptance.promises;
 
-import org.tallystick.client.model.ClientOptions;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Limits;
@@ -76,7 +76,8 @@ class RebuildTest {
     @Test
     void aDiskOlderThanTheTrimPointAndThenAnEmptyOneAreRebuiltFromACheckpoint() throws Exception {
         try (var trial = Trial.ofSeven(folder)) {
-            try (var ticker = new Ticker(trial); var load = Load.start(trial, trial.createTopic("releases", 7))) {
+            try (var ticker = new Ticker(trial);
+                    var load = Load.start(trial, trial.createTopic("releases", 7))) {
                 Path data = trial.exchange.dataFolder(REBUILDER);
                 Path backup = folder.resolve("backup");
                 load.awaitProgress();
@@ -109,7 +110,10 @@ class RebuildTest {
     void theScrubFindsRotThatNobodyHasReadAndRepairsItPastALiarAndAFrozenPeer() throws Exception {
         try (var trial = Trial.ofSeven(folder)) {
             Path config = trial.exchange.folder().configFile(REBUILDER);
-            Files.writeString(config, "{\"scrub\": {\"restSeconds\": 1}," + Files.readString(config).substring(1));
+            Files.writeString(
+                    config,
+                    "{\"scrub\": {\"restSeconds\": 1},"
+                            + Files.readString(config).substring(1));
             trial.begin(Fault.CRASH, REBUILDER).close();
             awaitVoting(trial);
             var partitions = trial.createTopic("archive", 7);
@@ -117,20 +121,30 @@ class RebuildTest {
             var values = new ArrayList<byte[]>();
             for (TopicPartition partition : partitions) {
                 values.add(archivist.randomBytes(100));
-                Wait.on(archivist.send(partition, OutgoingMessage.of("archive", values.getLast())).receipt());
+                Wait.on(archivist
+                        .send(partition, OutgoingMessage.of("archive", values.getLast()))
+                        .receipt());
                 Wait.on(archivist.send(partition).receipt());
             }
-            try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER)).fromStart(partitions)) {
+            try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER))
+                    .fromStart(partitions)) {
                 reader.awaitOffsets(trial.acknowledgedEnds());
             }
 
             // Member 1 is the first that it asks, and member 2 the second.
-            trial.during(trial.begin(Fault.PAUSE, 1), () -> trial.during(trial.begin(Fault.TAMPER, 2), () -> {
-                values.forEach(value -> Wait.until("the value was on the disk", () -> rot(trial.exchange.dataFolder(REBUILDER), value)));
-                long rounds = counter(awaitStatus(trial, "answered", _ -> true), "scrub.rounds");
-                awaitStatus(trial, "had repaired it all", status -> counter(status, "scrub.rounds") >= rounds + 2
-                        && counter(status, "scrub.repaired") >= values.size() && counter(status, "scrub.damage-waiting") == 0);
-            }));
+            trial.during(
+                    trial.begin(Fault.PAUSE, 1),
+                    () -> trial.during(trial.begin(Fault.TAMPER, 2), () -> {
+                        values.forEach(value -> Wait.until(
+                                "the value was on the disk", () -> rot(trial.exchange.dataFolder(REBUILDER), value)));
+                        long rounds = counter(awaitStatus(trial, "answered", _ -> true), "scrub.rounds");
+                        awaitStatus(
+                                trial,
+                                "had repaired it all",
+                                status -> counter(status, "scrub.rounds") >= rounds + 2
+                                        && counter(status, "scrub.repaired") >= values.size()
+                                        && counter(status, "scrub.damage-waiting") == 0);
+                    }));
             assertThat(trial.exchange.local().node(REBUILDER).log()).contains("is damaged", "has been repaired");
 
             // The repair lasts: the read-back that follows is from this member alone, after a power cut.
@@ -144,7 +158,8 @@ class RebuildTest {
         String wanted = new String(value, StandardCharsets.ISO_8859_1);
         boolean isFound = false;
         try (Stream<Path> files = Files.list(data)) {
-            for (Path file : files.filter(path -> path.getFileName().toString().matches("(journal|history)-.*")).toList()) {
+            for (Path file : files.filter(path -> path.getFileName().toString().matches("(journal|history)-.*"))
+                    .toList()) {
                 String content = Files.readString(file, StandardCharsets.ISO_8859_1);
                 try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                     for (int at = content.indexOf(wanted); at >= 0; at = content.indexOf(wanted, at + 1)) {
@@ -160,10 +175,11 @@ class RebuildTest {
     }
 
     private static void awaitVoting(Trial trial) {
-        awaitStatus(trial, "voted everywhere", status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
+        awaitStatus(
+                trial, "voted everywhere", status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
     }
 
-private static void awaitFetchedAndSynced(Trial trial, int mebibytes) {
+    private static void awaitFetchedAndSynced(Trial trial, int mebibytes) {
         NodeStatus fetched = awaitStatus(
                 trial,
                 "had fetched some",

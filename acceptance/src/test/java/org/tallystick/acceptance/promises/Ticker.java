@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,7 +17,6 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.log.Retention;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Publishes 0, 1, 2 and so on to a topic that keeps them for a second, so that the log is trimmed all the time. */
 final class Ticker implements AutoCloseable {
@@ -32,7 +33,8 @@ final class Ticker implements AutoCloseable {
         TallyClient client = trial.connect(trial.newApp(0), ClientOptions.DEFAULT);
         Wait.on(client.createTopic(TOPIC, 1, new Retention(1000, Retention.UNLIMITED)));
         publisher = client.newPublisher(PublisherOptions.DEFAULT);
-        publishing = CompletableFuture.runAsync(this::publish, Thread.ofPlatform().daemon()::start);
+        publishing =
+                CompletableFuture.runAsync(this::publish, Thread.ofPlatform().daemon()::start);
     }
 
     /** Waits until member 0 proves that all that is published by now has been trimmed. */
@@ -64,7 +66,8 @@ final class Ticker implements AutoCloseable {
             try {
                 assertThat(sent.join().offset()).isEqualTo(acknowledged);
             } catch (CompletionException e) {
-                // An acknowledgement that is slower than the retention gives way to a proof that the message was logged.
+                // An acknowledgement that is slower than the retention gives way to a proof that the message was
+                // logged.
                 assertThat(Wait.onFailure(sent).failure()).isEqualTo(Failure.RECEIPT_EXPIRED);
             }
             acknowledged = acknowledged + 1;

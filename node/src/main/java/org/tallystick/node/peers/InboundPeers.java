@@ -1,8 +1,5 @@
 package org.tallystick.node.peers;
 
-import org.tallystick.consensus.inspect.Inspected;
-import org.tallystick.consensus.message.HistoryReply;
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -13,10 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -56,7 +56,7 @@ public final class InboundPeers implements Acceptor {
     private final Inspector inspector;
     private final PeerLoops loops;
     private final OutboundPeers outbound;
-private final BiConsumer<Integer, HistoryReply> repairReplies;
+    private final BiConsumer<Integer, HistoryReply> repairReplies;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
     private final Refusals refusals;
@@ -68,13 +68,14 @@ private final BiConsumer<Integer, HistoryReply> repairReplies;
             PeerLoops loops,
             OutboundPeers outbound,
             ReplicaThread replica,
-            BiConsumer<Integer, HistoryReply> repairReplies, UnaryOperator<PeerReceiver> wiring,
+            BiConsumer<Integer, HistoryReply> repairReplies,
+            UnaryOperator<PeerReceiver> wiring,
             Statistics statistics) {
         this.seat = seat;
         this.inspector = inspector;
         this.loops = loops;
         this.outbound = outbound;
-this.repairReplies = repairReplies;
+        this.repairReplies = repairReplies;
         refusals = new Refusals(statistics.counter("peers.connections-refused"));
         bytesReceived = statistics.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
@@ -173,8 +174,12 @@ this.repairReplies = repairReplies;
     private void inspect(int member, PeerMessage message) {
         try {
             Inspected inspected = inspector.inspect(member, message);
-// The replica numbers its queries from 1 up, and repairs count down.
-if (message instanceof HistoryReply reply && reply.id() < 0) { repairReplies.accept(member, reply); } else { sender(member).inlet(message.lane()).deliver(inspected); }
+            // The replica numbers its queries from 1 up, and repairs count down.
+            if (message instanceof HistoryReply reply && reply.id() < 0) {
+                repairReplies.accept(member, reply);
+            } else {
+                sender(member).inlet(message.lane()).deliver(inspected);
+            }
         } catch (InvalidProofException e) {
             reject(member, message.lane(), e.getMessage(), null);
         }

@@ -49,8 +49,6 @@ public final class Repairs {
         this.peers = peers;
     }
 
-    
-
     /** True once for each query, which bounds the replies that wait for {@link #apply}. Thread-safe. */
     public boolean takesReply(int sender) {
         return askedNanos.remove(sender) != null;

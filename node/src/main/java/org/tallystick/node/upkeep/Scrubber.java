@@ -15,7 +15,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.Chores;
-import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.storage.ScrubProgress;
 import org.tallystick.storage.Store;
@@ -92,10 +91,13 @@ public final class Scrubber implements Repairs.Damaged {
         progress = store.scrub(STEP_BYTES);
         boolean isFirstStep = roundsBefore < 0;
         if (!isFirstStep && progress.rounds() > roundsBefore) {
-            LOG.info("The scrub has read the whole log. Damaged places that wait for repair: {}.", store.damage().size());
+            LOG.info(
+                    "The scrub has read the whole log. Damaged places that wait for repair: {}.",
+                    store.damage().size());
             chores.after(pace.rest, this::scrub);
         } else {
-            long bytes = Math.clamp(progress.bytesChecked() - before.bytesChecked(), LEAST_STEP_BYTES, Limits.MAX_RANGE_BYTES);
+            long bytes = Math.clamp(
+                    progress.bytesChecked() - before.bytesChecked(), LEAST_STEP_BYTES, Limits.MAX_RANGE_BYTES);
             long pacedNanos = bytes * TimeUnit.SECONDS.toNanos(1) / Limits.MIB / pace.mibPerSecond;
             // A disk that is slow is busy with live work, so the scrub then leaves it three quarters of the time.
             chores.after(Duration.ofNanos(Math.max(pacedNanos, 3 * (System.nanoTime() - start))), this::scrub);
@@ -106,7 +108,8 @@ public final class Scrubber implements Repairs.Damaged {
     private void askForRepairs() {
         int waiting = store.damage().size();
         if (waiting > 0 && damageWaiting == 0) {
-            LOG.warn("Part of this node's log is damaged. Readers are sent to other members, and it is fetching a good copy. Check the disk.");
+            LOG.warn(
+                    "Part of this node's log is damaged. Readers are sent to other members, and it is fetching a good copy. Check the disk.");
         } else if (waiting == 0 && hasRepairedSinceReport) {
             LOG.info("All known damage has been repaired with certified copies from other members.");
             hasRepairedSinceReport = false;

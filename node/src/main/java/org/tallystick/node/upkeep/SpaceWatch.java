@@ -52,7 +52,8 @@ public final class SpaceWatch {
         switch (found) {
             case ENOUGH -> LOG.info("{}This node takes publishes again.", disk);
             case LOW -> LOG.warn("{}This node refuses publishes, but still votes and serves readers.{}", disk, advice);
-            case EXHAUSTED -> LOG.warn("{}This node stores no more batches, so it is falling behind the others.{}", disk, advice);
+            case EXHAUSTED ->
+                LOG.warn("{}This node stores no more batches, so it is falling behind the others.{}", disk, advice);
         }
     }
 }

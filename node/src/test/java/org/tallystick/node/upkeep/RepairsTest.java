@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
-import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.proof.CertifiedRange;
