@@ -33,6 +33,7 @@ import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
@@ -59,8 +60,10 @@ final class Trial implements AutoCloseable {
     private final List<TopicPartition> partitions = new CopyOnWriteArrayList<>();
     private final List<RecordedPublisher> publishers = new ArrayList<>();
     private final List<RecordedSubscriber> subscribers = new ArrayList<>();
+    private final List<MemberChange> memberChanges = new CopyOnWriteArrayList<>();
     private final Set<Integer> liars = new HashSet<>();
     private final AtomicInteger names = new AtomicInteger();
+    private boolean passed;
 
     /** A fault in force. Its time goes into the record when it ends. */
     final class Episode implements AutoCloseable {
@@ -164,7 +167,7 @@ final class Trial implements AutoCloseable {
     }
 
     RecordedPublisher publisher(Identity app, ClientOptions options, PublisherOptions publisherOptions) {
-        var publisher = new RecordedPublisher(this, app, options, publisherOptions);
+        var publisher = new RecordedPublisher(this, app, options.withListener(memberChanges::add), publisherOptions);
         publishers.add(publisher);
         return publisher;
     }
@@ -262,6 +265,7 @@ final class Trial implements AutoCloseable {
         assertThat(verdict.violations()).as(verdict.summary()).isEmpty();
         assertThat(verdict.acknowledged()).isPositive();
         assertThat(verdict.receiptsVerified()).isEqualTo(verdict.acknowledged() + verdict.resendsAcknowledged());
+        passed = true;
         return verdict;
     }
 
@@ -282,9 +286,20 @@ final class Trial implements AutoCloseable {
         try (exchange;
                 runtime;
                 recorder) {
+            if (!passed) {
+                describeFailure();
+            }
             assertThat(exchange.unexpectedExits())
                     .as("nodes that stopped by themselves")
                     .isEmpty();
         }
+    }
+
+    private void describeFailure() {
+        System.out.println("The trial failed. Its history and the nodes' logs stay in " + folder);
+        for (MemberStatus member : Wait.on(operator.status(false))) {
+            System.out.println(member);
+        }
+        memberChanges.forEach(System.out::println);
     }
 }
