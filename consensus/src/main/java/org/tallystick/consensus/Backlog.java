@@ -18,7 +18,9 @@ final class Backlog {
 
     /** Since when the first has been first. */
     long since;
-    /** When it was last sent out for being late. */
+    /** When it was last sent to the leader again for being late. */
+    long resentAt = Context.NEVER;
+    /** When it was last shown to the other replicas for being late. */
     long pushedAt = Context.NEVER;
 
     Request first() {
@@ -27,6 +29,7 @@ final class Backlog {
 
     void restartTimer(long now) {
         since = now;
+        resentAt = Context.NEVER;
         pushedAt = Context.NEVER;
     }
 }

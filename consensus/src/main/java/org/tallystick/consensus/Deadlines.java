@@ -13,6 +13,7 @@ final class Deadlines {
     private final Requests requests;
     private final CatchUp catchUp;
     private final ViewChanges viewChanges;
+    private final Escalations escalations;
     private final List<Partition> watched = new ArrayList<>();
 
     Deadlines(
@@ -28,6 +29,7 @@ final class Deadlines {
         this.requests = requests;
         this.catchUp = catchUp;
         this.viewChanges = viewChanges;
+        this.escalations = new Escalations(context.seat);
     }
 
     void watch(Partition partition) {
@@ -43,6 +45,7 @@ final class Deadlines {
 
     void tick() {
         patience.update();
+        escalations.onTick();
         watched.removeIf(partition -> {
             partition.isWatched = hasWork(partition);
             return !partition.isWatched;
@@ -72,7 +75,11 @@ final class Deadlines {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
-                if (context.since(backlog.pushedAt) >= allowed) {
+                escalations.onLate(partition.leader());
+                if (context.since(backlog.resentAt) >= allowed) {
+                    requests.resendToLeader(partition, backlog);
+                }
+                if (context.since(backlog.pushedAt) >= allowed && (isLeaderDown || escalations.tryTake())) {
                     requests.pushLate(partition, backlog);
                 }
                 isOverdue |= isLeaderDown || waited >= 2 * allowed;

@@ -155,8 +155,15 @@ final class Requests {
     void sendToNewLeader(Partition partition) {
         for (Backlog backlog : partition.backlogs.values()) {
             backlog.pushedAt = Context.NEVER;
+            backlog.resentAt = Context.NEVER;
             sendLocal(partition.leader(), backlog);
         }
+    }
+
+    /** In case the relay was lost. */
+    void resendToLeader(Partition partition, Backlog backlog) {
+        backlog.resentAt = context.now;
+        sendLocal(partition.leader(), backlog);
     }
 
     /** A late slice goes from its home to every replica, so that a leader that ignores it is seen by all to do so (P6). */
@@ -167,9 +174,7 @@ final class Requests {
             relays.send(partition.leader(), first.submission());
         }
         for (int member = 0; member < context.seat.size(); member++) {
-            if (member == partition.leader()) {
-                sendLocal(member, backlog);
-            } else if (isLocal(first) || partition.leader() == context.self()) {
+            if (member != partition.leader() && (isLocal(first) || partition.leader() == context.self())) {
                 relays.send(member, first.submission());
             }
         }

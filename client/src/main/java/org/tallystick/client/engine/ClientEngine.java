@@ -100,7 +100,15 @@ public final class ClientEngine {
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.find(name, context.requestDeadline(), result::complete, result::completeExceptionally);
+        topics.find(
+                name,
+                context.requestDeadline(),
+                topic -> {
+                    // Seven key agreements, which would otherwise fall to the first message.
+                    context.tagKeys(topic.group());
+                    result.complete(topic);
+                },
+                result::completeExceptionally);
         return result;
     }
 

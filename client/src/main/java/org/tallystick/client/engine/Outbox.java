@@ -57,6 +57,7 @@ final class Outbox implements Traffic {
     private final Agenda.Chore pump;
     private final Agenda.Alarm pumpLater;
     private final Lateness lateness;
+    private final Congestion congestion = new Congestion();
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
@@ -133,7 +134,7 @@ final class Outbox implements Traffic {
 
     private List<Flight> cut() {
         var fresh = new ArrayList<Flight>(1);
-        while (!ready.isEmpty()) {
+        while (!ready.isEmpty() && !congestion.holdsBack(flights.size(), context.now())) {
             Lane lane = ready.iterator().next();
             int neededBytes = lane.nextCostBytes();
             if (neededBytes > MAX_IN_FLIGHT_BYTES - inFlightBytes) {
@@ -146,6 +147,7 @@ final class Outbox implements Traffic {
                 inFlightBytes += flight.costBytes();
                 flights.add(flight);
                 fresh.add(flight);
+                congestion.onCut(context.now());
                 if (!lane.queue.isEmpty()) {
                     ready.add(lane);
                 }
@@ -278,6 +280,7 @@ final class Outbox implements Traffic {
         inFlightBytes -= flight.costBytes();
         if (isAcknowledged) {
             holdMicros = FIRST_HOLD_MICROS;
+            congestion.onAcknowledged(context.now() - flight.waitingSinceMicros);
         }
         lateness.onLanded(flight, isAcknowledged);
         if (!flight.lane.queue.isEmpty()) {

@@ -1,5 +1,10 @@
 package org.tallystick.bench.broker.tallystick;
 
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.ClientRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +43,9 @@ final class TallystickNodes implements Nodes {
     private static final long MORE_ANSWERS_MILLIS = 200;
 
     private final FaultyExchange exchange;
-    private final StatusProbe probe;
+    private final ClientRuntime runtime = new ClientRuntime(1);
+/** By member. They stay connected, because a node under strain is slow to take new connections. */
+private final Map<Integer, TallyClient> watchers = new TreeMap<>();
     private final Map<Integer, NodeCounters> counters = new TreeMap<>();
     private final Map<Integer, ActiveFault> faults = new ConcurrentHashMap<>();
 
@@ -57,9 +64,10 @@ final class TallystickNodes implements Nodes {
                         .withRttMillis(workload.rttMs())
                         .withJvmOptions(javaOptions(members.size())),
                 members);
-        probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
+        
         for (int member : members) {
-            counters.put(member, new NodeCounters(() -> probe.ask(member, false, STATUS_TIMEOUT), () -> pid(member)));
+            watchers.put(member, runtime.connect(folder.issue(member, "watcher"), ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(STATUS_TIMEOUT)));
+counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(member)));
         }
     }
 
@@ -117,7 +125,7 @@ final class TallystickNodes implements Nodes {
     public int[] leaders(List<TopicSpec> topics) throws InterruptedException {
         BlockingQueue<NodeStatus> arriving = new LinkedBlockingQueue<>();
         counters.keySet()
-                .forEach(member -> probe.ask(member, true, STATUS_TIMEOUT).thenAccept(arriving::add));
+                .forEach(member -> status(member, true).thenAccept(arriving::add));
         var answers = new ArrayList<NodeStatus>();
         NodeStatus first = arriving.poll(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (first != null) {
@@ -131,7 +139,12 @@ final class TallystickNodes implements Nodes {
                 .toArray();
     }
 
-    private static int leader(int partitionId, List<NodeStatus> answers) {
+    /** Fails if the node does not answer. */
+private CompletableFuture<NodeStatus> status(int member, boolean withViews) {
+return Objects.requireNonNull(watchers.get(member)).status(withViews).thenApply(answers -> answers.stream().map(MemberStatus::status).filter(Objects::nonNull).findFirst().orElseThrow());
+}
+
+private static int leader(int partitionId, List<NodeStatus> answers) {
         List<Long> views = answers.stream()
                 .map(status -> status.views().get(partitionId))
                 .filter(Objects::nonNull)
@@ -147,7 +160,7 @@ final class TallystickNodes implements Nodes {
 
     @Override
     public void close() {
-        probe.close();
+        runtime.close();
         exchange.close();
     }
 }

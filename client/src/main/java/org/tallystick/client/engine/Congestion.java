@@ -1,0 +1,33 @@
+package org.tallystick.client.engine;
+
+/**
+ * Notices when no acknowledgement comes promptly. A publisher then keeps only a few slices out, and its other messages
+ * gather into larger ones. So an exchange that falls behind gets less work for each message, and not ever more slices to
+ * time and resend. One late leader does not count, as long as the others answer.
+ */
+final class Congestion {
+    static final int WINDOW_SLICES = 4;
+    static final long PROMPT_MICROS = 500 * Agenda.MILLIS;
+
+    /** Slices cut since the last prompt acknowledgement, up to the window's size, and when the first of them was. */
+    private int slices;
+
+    private long sinceMicros;
+
+    void onCut(long nowMicros) {
+        if (slices == 0) {
+            sinceMicros = nowMicros;
+        }
+        slices = Math.min(slices + 1, WINDOW_SLICES);
+    }
+
+    void onAcknowledged(long tookMicros) {
+        if (tookMicros < PROMPT_MICROS) {
+            slices = 0;
+        }
+    }
+
+    boolean holdsBack(int slicesOut, long nowMicros) {
+        return slicesOut >= WINDOW_SLICES && slices == WINDOW_SLICES && nowMicros - sinceMicros > PROMPT_MICROS;
+    }
+}

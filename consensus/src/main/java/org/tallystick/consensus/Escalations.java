@@ -1,0 +1,38 @@
+package org.tallystick.consensus;
+
+import java.util.BitSet;
+
+/**
+ * Rations the showing of late slices to all replicas, which multiplies their cost. While no more than f leaders are late,
+ * they may be liars, and there is no limit. If more are, honest ones are among them and the group is overloaded. Showing
+ * every slice to everyone would then make all of them later still.
+ */
+final class Escalations {
+    private static final int PER_TICK_IN_OVERLOAD = 2;
+
+    private final int maxFaulty;
+    private final BitSet lateLeaders = new BitSet();
+    private int left = Integer.MAX_VALUE;
+
+    Escalations(Seat seat) {
+        maxFaulty = seat.maxFaulty();
+    }
+
+    /** Goes by the leaders that were found late in the tick before. */
+    void onTick() {
+        left = lateLeaders.cardinality() > maxFaulty ? PER_TICK_IN_OVERLOAD : Integer.MAX_VALUE;
+        lateLeaders.clear();
+    }
+
+    void onLate(int leader) {
+        lateLeaders.set(leader);
+    }
+
+    boolean tryTake() {
+        if (left == 0) {
+            return false;
+        }
+        left--;
+        return true;
+    }
+}
