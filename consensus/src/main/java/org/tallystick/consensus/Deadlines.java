@@ -29,7 +29,7 @@ final class Deadlines {
         this.requests = requests;
         this.catchUp = catchUp;
         this.viewChanges = viewChanges;
-        this.escalations = new Escalations(context.seat);
+        this.escalations = new Escalations(context.seat.maxFaulty());
     }
 
     void watch(Partition partition) {

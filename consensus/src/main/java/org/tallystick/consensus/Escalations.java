@@ -14,8 +14,8 @@ final class Escalations {
     private final BitSet lateLeaders = new BitSet();
     private int left = Integer.MAX_VALUE;
 
-    Escalations(Seat seat) {
-        maxFaulty = seat.maxFaulty();
+    Escalations(int maxFaulty) {
+        this.maxFaulty = maxFaulty;
     }
 
     /** Goes by the leaders that were found late in the tick before. */

@@ -96,8 +96,9 @@ final class TestExchange {
 
         @Override
         public void onClose(Connection connection, TransportException cause) {
-            closed.complete(cause);
+            // In this order, because a test that has seen the close then looks at the other.
             opened.completeExceptionally(cause);
+            closed.complete(cause);
         }
     }
 

@@ -1,10 +1,5 @@
 package org.tallystick.bench.broker.tallystick;
 
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.client.model.MemberStatus;
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.TallyClient;
-import org.tallystick.client.ClientRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -31,11 +27,13 @@ import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberStatus;
 import org.tallystick.consensus.Succession;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.node.local.StatusProbe;
-import org.tallystick.transport.config.ClientProfile;
 
 /** This machine's nodes. They are the shipped program, unless the workload has a fault that needs a way into it. */
 final class TallystickNodes implements Nodes {
@@ -44,8 +42,9 @@ final class TallystickNodes implements Nodes {
 
     private final FaultyExchange exchange;
     private final ClientRuntime runtime = new ClientRuntime(1);
-/** By member. They stay connected, because a node under strain is slow to take new connections. */
-private final Map<Integer, TallyClient> watchers = new TreeMap<>();
+    /** By member. They stay connected, because a node under strain is slow to take new connections. */
+    private final Map<Integer, TallyClient> watchers = new TreeMap<>();
+
     private final Map<Integer, NodeCounters> counters = new TreeMap<>();
     private final Map<Integer, ActiveFault> faults = new ConcurrentHashMap<>();
 
@@ -64,10 +63,14 @@ private final Map<Integer, TallyClient> watchers = new TreeMap<>();
                         .withRttMillis(workload.rttMs())
                         .withJvmOptions(javaOptions(members.size())),
                 members);
-        
+
         for (int member : members) {
-            watchers.put(member, runtime.connect(folder.issue(member, "watcher"), ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(STATUS_TIMEOUT)));
-counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(member)));
+            watchers.put(
+                    member,
+                    runtime.connect(
+                            folder.issue(member, "watcher"),
+                            ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(STATUS_TIMEOUT)));
+            counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(member)));
         }
     }
 
@@ -124,8 +127,7 @@ counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(mem
     @Override
     public int[] leaders(List<TopicSpec> topics) throws InterruptedException {
         BlockingQueue<NodeStatus> arriving = new LinkedBlockingQueue<>();
-        counters.keySet()
-                .forEach(member -> status(member, true).thenAccept(arriving::add));
+        counters.keySet().forEach(member -> status(member, true).thenAccept(arriving::add));
         var answers = new ArrayList<NodeStatus>();
         NodeStatus first = arriving.poll(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (first != null) {
@@ -140,11 +142,17 @@ counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(mem
     }
 
     /** Fails if the node does not answer. */
-private CompletableFuture<NodeStatus> status(int member, boolean withViews) {
-return Objects.requireNonNull(watchers.get(member)).status(withViews).thenApply(answers -> answers.stream().map(MemberStatus::status).filter(Objects::nonNull).findFirst().orElseThrow());
-}
+    private CompletableFuture<NodeStatus> status(int member, boolean withViews) {
+        return Objects.requireNonNull(watchers.get(member))
+                .status(withViews)
+                .thenApply(answers -> answers.stream()
+                        .map(MemberStatus::status)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElseThrow());
+    }
 
-private static int leader(int partitionId, List<NodeStatus> answers) {
+    private static int leader(int partitionId, List<NodeStatus> answers) {
         List<Long> views = answers.stream()
                 .map(status -> status.views().get(partitionId))
                 .filter(Objects::nonNull)
