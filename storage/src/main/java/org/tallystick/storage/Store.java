@@ -68,8 +68,8 @@ public final class Store implements Journal, History, AutoCloseable {
     private final Chore checkpointing;
     private final Chore reclaiming;
     private final AtomicLong journalBytes;
+    private final Failure failure;
     private @Nullable RecoveredState recovered;
-    private @Nullable StorageException failure;
     private volatile boolean isClosed;
 
     private Store(
@@ -83,6 +83,7 @@ public final class Store implements Journal, History, AutoCloseable {
         this.index = index;
         this.options = options;
         this.notes = notes;
+        failure = new Failure(disk.describe(""));
         writer = outcome.writer();
         memory = outcome.memory();
         archive = outcome.archive();
@@ -95,9 +96,9 @@ public final class Store implements Journal, History, AutoCloseable {
         repairs = new Repairs(blocks);
         journalBytes = new AtomicLong(outcome.unsavedBytes());
         checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
-        applying = new Chore(memory::catchUp, journalBytes::get, background);
-        checkpointing = new Chore(checkpoint, journalBytes::get, background);
-        reclaiming = new Chore(this::reclaim, memory::trimmedBytes, background);
+        applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
+        checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
+        reclaiming = new Chore(this::reclaim, memory::trimmedBytes, background, failure);
     }
 
     /**
@@ -133,27 +134,19 @@ public final class Store implements Journal, History, AutoCloseable {
     /** The records must not change afterwards, as they are applied later. */
     @Override
     public synchronized void appendAndSync(List<JournalRecord> records) {
-        if (failure != null) {
-            // After a failed sync the kernel may have dropped the pages, and a second sync would then report success.
-            throw failure;
-        }
         if (isClosed) {
             throw new StorageException("The store in " + disk.describe("") + " is closed");
         }
         if (records.isEmpty()) {
             return;
         }
-        try {
-            Frame frame = writer.append(records, memory.lastSavedFrame());
-            memory.add(frame);
-            journalBytes.addAndGet(frame.header().frameBytes());
-            applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
-            checkpointing.keepUp(options.checkpointBytes(), 2L * options.checkpointBytes());
-            reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
-        } catch (IOException e) {
-            failure = StorageException.cannotUse(disk.describe(""), e);
-            throw failure;
-        }
+        Frame frame = failure.guard(() -> writer.append(records, memory.lastSavedFrame()));
+        memory.add(frame);
+        journalBytes.addAndGet(frame.header().frameBytes());
+        applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
+        checkpointing.keepUp(options.checkpointBytes(), 2L * options.checkpointBytes());
+        reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
+        failure.throwIfAny();
     }
 
     /** Call it about once a second. It also has the executor free space, which nothing else would on an idle node. */
@@ -166,20 +159,12 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     public long freeBytes() {
-        try {
-            return disk.freeBytes();
-        } catch (IOException e) {
-            throw StorageException.cannotUse(disk.describe(""), e);
-        }
+        return failure.guard(disk::freeBytes);
     }
 
     /** Reads about this much more of the log, going on from last time, also across a restart. It adds to {@link #damage}. */
     public ScrubProgress scrub(int maxBytes) {
-        try {
-            return scrub.step(maxBytes, notes);
-        } catch (IOException e) {
-            throw StorageException.cannotUse(disk.describe(""), e);
-        }
+        return failure.guard(() -> scrub.step(maxBytes, notes));
     }
 
     /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
@@ -194,11 +179,7 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param start the verified trim point that came with it, if any
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        try {
-            return repairs.repair(range, start);
-        } catch (IOException e) {
-            throw StorageException.cannotUse(disk.describe(""), e);
-        }
+        return failure.guard(() -> repairs.repair(range, start));
     }
 
     /** Where a certified batch lies now. Empty if it is trimmed, or for the moment only in memory and the state file. */
@@ -270,7 +251,7 @@ public final class Store implements Journal, History, AutoCloseable {
         isClosed = true;
         try (disk;
                 index) {
-            if (failure == null) {
+            if (!failure.hasHappened()) {
                 checkpoint.run();
             }
         } catch (IOException e) {
