@@ -6,8 +6,6 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Sees to it that each partition's checkpoints are made when due. A partition with nothing to seal or trim has none. */
 final class Checkpoints {
-    /** Off until the store, serving and the client all handle checkpoints. */
-    static boolean isEnabled = false;
 
     private static final int LOOKED_AT_PER_TICK = 256;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long. */
@@ -30,8 +28,7 @@ final class Checkpoints {
 
     static boolean mayPropose(Context context, Partition partition) {
         Chain chain = partition.chain;
-        return isEnabled
-                && context.wallMillis >= chain.checkpointDueAtMillis()
+        return context.wallMillis >= chain.checkpointDueAtMillis()
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
@@ -47,7 +44,7 @@ final class Checkpoints {
 
     void tick() {
         List<Partition> all = partitions.all();
-        for (int i = 0; isEnabled && i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
+        for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             if (context.wallMillis < partition.chain.checkpointDueAtMillis()

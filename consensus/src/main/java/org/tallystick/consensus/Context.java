@@ -43,6 +43,15 @@ final class Context {
         return !outbox.isBacklogged() && diskSpace != DiskSpace.EXHAUSTED;
     }
 
+    /**
+     * Proposals are taken for longer. If all disks stall together the leaders soon stop, and what they had sent by then
+     * must not be dropped, or a quorum would lack it and only a view change would help.
+     */
+    boolean canTakeProposals() {
+        return outbox.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE
+                && diskSpace != DiskSpace.EXHAUSTED;
+    }
+
     int self() {
         return seat.member();
     }

@@ -7,6 +7,9 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Times the leaders of the partitions that have work. Only a certificate stops a timer. */
 final class Deadlines {
+    /** An overloaded replica has the most to look at, and the least need to look often. */
+    private static final int CHECKS_PER_PATIENCE = 25;
+
     private final Context context;
     private final Peers peers;
     private final Patience patience;
@@ -15,6 +18,7 @@ final class Deadlines {
     private final ViewChanges viewChanges;
     private final Escalations escalations;
     private final List<Partition> watched = new ArrayList<>();
+    private long checkedAt = Context.NEVER;
 
     Deadlines(
             Context context,
@@ -44,6 +48,10 @@ final class Deadlines {
     }
 
     void tick() {
+        if (context.since(checkedAt) < patience.micros() / CHECKS_PER_PATIENCE) {
+            return;
+        }
+        checkedAt = context.now;
         patience.update();
         escalations.onTick();
         watched.removeIf(partition -> {
@@ -64,11 +72,12 @@ final class Deadlines {
         long allowed = patience.microsFor(partition);
         boolean isLeaderDown = !peers.isFit(partition.leader());
         boolean isOverdue = false;
+        boolean isBehind = catchUp.isBehind(partition);
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
             Backlog backlog = backlogs.next();
             long waited = waited(partition, backlog.since);
             patience.onWaiting(partition, waited);
-            if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
+            if ((waited < allowed && !isLeaderDown) || isBehind) {
                 continue;
             }
             if (context.diskSpace != DiskSpace.ENOUGH) {
@@ -92,8 +101,8 @@ final class Deadlines {
             if (partition.timers.unfinishedSince == Context.NEVER) {
                 partition.timers.unfinishedSince = context.now;
             }
-            isOverdue |= (isLeaderDown || waited(partition, partition.timers.unfinishedSince) >= 2 * allowed)
-                    && !catchUp.isBehind(partition);
+            isOverdue |=
+                    (isLeaderDown || waited(partition, partition.timers.unfinishedSince) >= 2 * allowed) && !isBehind;
         }
         if (isOverdue) {
             viewChanges.complain(partition);

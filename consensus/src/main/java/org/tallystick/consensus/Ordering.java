@@ -50,7 +50,13 @@ final class Ordering {
 
     /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
     void retry(Partition partition) {
+        long heldHeight = 0;
         for (Slot slot : partition.slots) {
+            if (slot.leaf.height() > Math.max(heldHeight, partition.chain.tip().height()) + 1
+                    && slot.leaf.view() == partition.view()) {
+                // A replica that is behind has many of these, and none can move before its parent has.
+                continue;
+            }
             if (slot.isClosed) {
                 continue;
             }
@@ -64,6 +70,7 @@ final class Ordering {
                 advance(slot, proofs);
                 proofs.journal(context.outbox);
             }
+            heldHeight = slot.isAttested ? slot.leaf.height() : heldHeight;
         }
         partition.slots.removeIf(slot -> slot.isClosed);
     }

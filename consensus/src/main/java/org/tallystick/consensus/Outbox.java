@@ -74,7 +74,11 @@ final class Outbox {
 
     /** A replica whose disk cannot keep up takes on no more batches. It catches up later. */
     boolean isBacklogged() {
-        return waitingBytes + flushingBytes > MAX_UNSYNCED_BYTES;
+        return unsyncedBytes() > MAX_UNSYNCED_BYTES;
+    }
+
+    long unsyncedBytes() {
+        return waitingBytes + flushingBytes;
     }
 
     long flushingForMicros(long now) {

@@ -72,6 +72,10 @@ final class Patience {
         return sorted[(sorted.length - 1) / 2];
     }
 
+    long micros() {
+        return micros;
+    }
+
     long microsFor(Partition partition) {
         return Math.max(micros, partition.timers.backOff(context.tuning.minPatienceMicros()));
     }

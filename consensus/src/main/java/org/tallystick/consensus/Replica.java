@@ -113,7 +113,7 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay relay -> relay.submissions().forEach(submission -> requests.add(submission, sender));
             case Proposal proposal -> {
-                if (context.canStoreBatches()) {
+                if (context.canTakeProposals()) {
                     ordering.onProposal(sender, proposal, inspected.admitted());
                 }
             }

@@ -22,6 +22,9 @@ final class Rounds {
     static final int MAX_ROUNDS_PER_PROPOSER = 4096;
     static final long MAX_BYTES_PER_PROPOSER = 48L * Limits.MIB;
 
+    /** A leader stops here, so that a follower that is a little behind has room for it all. */
+    static final long MAX_BYTES_TO_PROPOSE = MAX_BYTES_PER_PROPOSER / 3;
+
     private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
     private static final long LIFETIME_MICROS = 30_000_000;
 
@@ -94,10 +97,9 @@ final class Rounds {
         }
     }
 
-    /** A leader stops at half its allowance, so that a follower that is a little behind has room for it all. */
     boolean hasRoomToPropose(int member) {
         Share share = shares.get(member);
-        return share.bytes < MAX_BYTES_PER_PROPOSER / 2 && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+        return share.bytes < MAX_BYTES_TO_PROPOSE && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
     }
 
     void expire(long now) {

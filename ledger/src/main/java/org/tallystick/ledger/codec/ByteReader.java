@@ -46,6 +46,11 @@ public final class ByteReader {
         return holding(2).getShort() & 0xffff;
     }
 
+    /** The u16 that lies so many bytes ahead, without moving. */
+    public int peekU16(int ahead) {
+        return holding(ahead + 2).getShort(buffer.position() + ahead) & 0xffff;
+    }
+
     /** Reads four bytes whose top bit must be clear. */
     public int u32() {
         int value = holding(4).getInt();

@@ -1,18 +1,82 @@
 package org.tallystick.ledger.log;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
 
-/** The owner of one run of sequence numbers in each partition. An app tells its own publishers apart by instance. */
-public record PublisherId(AppId app, int instance) implements Encodable {
+/**
+ * The owner of one run of sequence numbers in each partition. An app tells its own publishers apart by instance.
+ *
+ * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
+ * object, whose hash is known.
+ */
+public final class PublisherId implements Encodable {
+    /** Shared without locks: entries are immutable, and a lost one is only made again. */
+    private static final @Nullable PublisherId[] RECENT = new PublisherId[1 << 16];
+
+    private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 4;
+
+    private final AppId app;
+    private final int instance;
+    private final byte[] encoded;
+    private final int hashCode;
+
+    public PublisherId(AppId app, int instance) {
+        this.app = app;
+        this.instance = instance;
+        encoded = new ByteWriter(app.sizeBytes() + 4).put(app).u32(instance).array();
+        hashCode = Arrays.hashCode(encoded);
+    }
+
+    public AppId app() {
+        return app;
+    }
+
+    public int instance() {
+        return instance;
+    }
+
+    public int sizeBytes() {
+        return encoded.length;
+    }
+
     public static PublisherId read(ByteReader in) {
-        return new PublisherId(AppId.read(in), in.u32());
+        byte[] encoded = in.raw(BYTES_BESIDE_NAME + in.peekU16(1));
+        int slot = Arrays.hashCode(encoded) & (RECENT.length - 1);
+        // Two places for each, or a few busy publishers would keep pushing each other out.
+        for (int place : new int[] {slot, slot ^ 1}) {
+            PublisherId recent = RECENT[place];
+            if (recent != null && Arrays.equals(recent.encoded, encoded)) {
+                return recent;
+            }
+        }
+        PublisherId read = ByteReader.decode(encoded, all -> new PublisherId(AppId.read(all), all.u32()));
+        RECENT[RECENT[slot] == null || RECENT[slot ^ 1] != null ? slot : slot ^ 1] = read;
+        return read;
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(app).u32(instance);
+        out.raw(encoded);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other || (other instanceof PublisherId that && Arrays.equals(encoded, that.encoded));
+    }
+
+    @Override
+    public int hashCode() {
+        return hashCode;
+    }
+
+    @Override
+    public String toString() {
+        return app.name() + "#" + instance + " of member " + app.member();
     }
 }

@@ -48,8 +48,8 @@ public final class Slice implements Encodable {
 
     /** The exact length of its byte form. */
     public int sizeBytes() {
-        return header.publisher().app().sizeBytes()
-                + 24
+        return header.publisher().sizeBytes()
+                + 20
                 + authorship.path().sizeBytes()
                 + Signature.BYTES
                 + records.sizeBytes();
