@@ -152,7 +152,7 @@ final class Inbox {
     }
 
     private static int costOf(Item item) {
-        return (item.message == null ? 0 : item.message.record().length) + MESSAGE_OVERHEAD_BYTES;
+        return (item.message == null ? 0 : item.message.recordBytes()) + MESSAGE_OVERHEAD_BYTES;
     }
 
     private void change(Runnable action) {

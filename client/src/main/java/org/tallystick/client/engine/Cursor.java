@@ -2,6 +2,7 @@ package org.tallystick.client.engine;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -241,7 +242,7 @@ final class Cursor {
             int member = publisher.app().member();
             String memberName = member < roster.members().size() ? roster.memberName(member) : "member-" + member;
             long sequence = slice.header().firstSequence();
-            for (byte[] record : slice.records().toList()) {
+            for (ByteBuffer record : slice.records().views()) {
                 if (offset >= nextOffset) {
                     var after = new Position(name, offset + 1, batch.head());
                     out.accept(new Message(after, publisher, memberName, sequence, record, source));

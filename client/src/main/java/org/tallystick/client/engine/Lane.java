@@ -181,7 +181,8 @@ final class Lane {
             } else if (isPassed && last.session() > own.session()) {
                 fail(
                         oldest,
-                        Outcomes.unknown("Another process has used this publisher ID since, and the log has expired"));
+                        Outcomes.unknown(
+                                "A process with a later clock has used this publisher ID, and its messages have been trimmed"));
             } else {
                 renumber(oldest);
             }

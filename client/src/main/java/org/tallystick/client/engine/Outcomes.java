@@ -105,7 +105,7 @@ final class Outcomes {
                                 "The message could not be sent" + when + ", and is not published. Too few members may"
                                         + " be reachable: check their status. It is safe to send it again."));
             } else {
-                tell(oldest, unknown("No acknowledgement came" + when));
+                tell(oldest, unknown("No acknowledgement came" + when + ". Too few members may be reachable"));
             }
         }
     }
@@ -113,8 +113,8 @@ final class Outcomes {
     static ClientException unknown(String why) {
         return new ClientException(
                 Failure.OUTCOME_UNKNOWN,
-                why + ". The message may be in the log, or may get there later, at most once. Too few members may be"
-                        + " reachable: check their status. Sending it as a new message could publish it twice.");
+                why + ". The message may be in the log, or may get there later, at most once. Sending it as a new"
+                        + " message could publish it twice.");
     }
 
     void close() {

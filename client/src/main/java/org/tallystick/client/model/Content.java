@@ -1,5 +1,6 @@
 package org.tallystick.client.model;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +65,10 @@ public record Content(
 
     /** @throws MalformedException if the publisher did not follow the format, which no broker checks */
     public static Content decode(byte[] record) {
+        return decode(ByteBuffer.wrap(record));
+    }
+
+    static Content decode(ByteBuffer record) {
         return ByteReader.decode(record, in -> {
             Compression compression = in.oneOf(Compression.values());
             if (compression == Compression.NONE) {
@@ -80,8 +85,9 @@ public record Content(
         byte[] key = readOptional(in);
         int headerCount = in.u16();
         MalformedException.require(headerCount <= MAX_HEADERS, "a record has too many headers");
-        List<Header> headers =
-                in.repeat(headerCount, rest -> new Header(rest.string(MAX_HEADER_NAME_BYTES), readOptional(rest)));
+        List<Header> headers = headerCount == 0
+                ? List.of()
+                : in.repeat(headerCount, rest -> new Header(rest.string(MAX_HEADER_NAME_BYTES), readOptional(rest)));
         return new Content(key, readOptional(in), headers, timestampMillis);
     }
 

@@ -1,15 +1,18 @@
 package org.tallystick.client.model;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
 
 /**
  * A verified message. Its record is decoded on first use, so a batch of records that unpack to a mebibyte each costs
- * memory only as the application reads them.
+ * memory only as the application reads them. It shares its bytes with the rest of its slice, so to keep one of many for
+ * long, keep its {@link #content}.
  */
 public final class Message {
     private static final Content NO_CONTENT = new Content(null, null, List.of(), null);
@@ -18,7 +21,7 @@ public final class Message {
     private final PublisherId publisher;
     private final String publisherMember;
     private final long sequence;
-    private final byte[] record;
+    private final ByteBuffer record;
     private final Source source;
 
     // A race only decodes twice, because a Content is safely published by its final fields.
@@ -32,7 +35,7 @@ public final class Message {
             PublisherId publisher,
             String publisherMember,
             long sequence,
-            byte[] record,
+            ByteBuffer record,
             Source source) {
         this.after = after;
         this.publisher = publisher;
@@ -99,9 +102,13 @@ public final class Message {
         return source.possiblyStale();
     }
 
-    /** The bytes that the log holds. */
+    /** A copy of the bytes that the log holds. */
     public byte[] record() {
-        return record;
+        return new ByteReader(record).raw(recordBytes());
+    }
+
+    public int recordBytes() {
+        return record.remaining();
     }
 
     /** False if the publisher logged bytes that are not a record. Such a message has no key, value or headers. */

@@ -2,6 +2,7 @@ package org.tallystick.ledger.log;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,6 +73,25 @@ public final class Records implements Encodable {
     /** A copy of each record. */
     public List<byte[]> toList() {
         return new ByteReader(body).repeat(count(), in -> in.bytes(Limits.MAX_RECORD_BYTES));
+    }
+
+    /** Each record without a copy. Do not write to them: read-only buffers would slow down every {@link ByteReader}. */
+    public List<ByteBuffer> views() {
+        if (count() == 1) {
+            // The usual case needs no length, which spares a reader on another core a cache miss.
+            return List.of(view(4, body.length - 4));
+        }
+        var views = new ArrayList<ByteBuffer>(count());
+        for (var in = new ByteReader(body); in.remaining() > 0; ) {
+            int length = in.u32();
+            views.add(view(in.position(), length));
+            in.skip(length);
+        }
+        return views;
+    }
+
+    private ByteBuffer view(int from, int length) {
+        return ByteBuffer.wrap(body, from, length);
     }
 
     public int sizeBytes() {
