@@ -14,7 +14,6 @@ import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.ledger.crypto.SignatureCache;
-import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -38,10 +37,13 @@ final class Driver {
 
     Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
         SignatureCache signatures = options.signaturesOrNew();
-        var verifier = new Verifier(identity.roster(), signatures);
+
         this.loop = transport.nextLoop();
         var network = new TlsNetwork(
-                transport, loop, identity, receiver -> new FrameReader(this, receiver, helpers, verifier));
+                transport,
+                loop,
+                identity,
+                receiver -> new FrameReader(this, receiver, helpers, identity.roster(), signatures));
         this.engine = new ClientEngine(
                 identity, options.withSignatures(signatures), network, new SplittableRandom(SEEDS.nextLong()));
     }

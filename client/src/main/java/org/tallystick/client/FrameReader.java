@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.Network;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -31,6 +33,11 @@ final class FrameReader implements ConnectionHandler {
 
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
+    /** With this many frames waiting, a small cache would forget their signatures before the engine came to them. */
+    private static final int DEEP_QUEUE_FRAMES = 16;
+
+    private static final int DEEP_QUEUE_SIGNATURES = 4096;
+
     private static final class Slot {
         final int costBytes;
         volatile @Nullable Consumer<Network.Receiver> input;
@@ -43,42 +50,60 @@ final class FrameReader implements ConnectionHandler {
     private final Driver driver;
     private final Network.Receiver receiver;
     private final Executor helpers;
+    private final SignatureCache signatures;
     private final Verifier verifier;
     private final Deque<Slot> waiting = new ArrayDeque<>(1);
     private int waitingBytes;
 
-    FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Verifier verifier) {
+    FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Roster roster, SignatureCache signatures) {
         this.driver = driver;
         this.receiver = receiver;
         this.helpers = helpers;
-        this.verifier = verifier;
+        this.signatures = signatures;
+        this.verifier = new Verifier(roster, signatures);
     }
 
     @Override
     public void onFrame(Connection connection, ByteBuffer payload) {
-        if (payload.remaining() < LARGE_FRAME_BYTES && waiting.isEmpty()) {
+        if (payload.remaining() >= LARGE_FRAME_BYTES) {
+            onOwnedFrame(
+                    connection,
+                    ByteBuffer.allocate(payload.remaining()).put(payload).flip());
+        } else if (waiting.isEmpty()) {
             driver.setTime();
             decode(payload, false).accept(receiver);
-            return;
+        } else {
+            join(connection, payload).input = decode(payload, false);
         }
-        var slot = new Slot(payload.remaining() + FRAME_OVERHEAD_BYTES);
-        waiting.add(slot);
-        waitingBytes += slot.costBytes;
-        connection.setReading(waitingBytes < MAX_WAITING_BYTES);
+    }
+
+    @Override
+    public void onOwnedFrame(Connection connection, ByteBuffer payload) {
         if (payload.remaining() < LARGE_FRAME_BYTES) {
-            slot.input = decode(payload, false);
+            onFrame(connection, payload);
             return;
         }
-        ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).put(payload).flip();
+        Slot slot = join(connection, payload);
         helpers.execute(() -> {
             Consumer<Network.Receiver> input = engine -> engine.onClosed("this client failed to decode a frame");
             try {
-                input = decode(copy, true);
+                input = decode(payload, true);
             } finally {
                 slot.input = input;
                 connection.loop().execute(() -> onFramesRead(connection));
             }
         });
+    }
+
+    private Slot join(Connection connection, ByteBuffer payload) {
+        var slot = new Slot(payload.remaining() + FRAME_OVERHEAD_BYTES);
+        waiting.add(slot);
+        waitingBytes += slot.costBytes;
+        connection.setReading(waitingBytes < MAX_WAITING_BYTES);
+        if (waiting.size() == DEEP_QUEUE_FRAMES) {
+            signatures.growTo(DEEP_QUEUE_SIGNATURES);
+        }
+        return slot;
     }
 
     private Consumer<Network.Receiver> decode(ByteBuffer payload, boolean checksAhead) {

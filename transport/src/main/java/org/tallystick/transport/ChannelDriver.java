@@ -149,12 +149,25 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public boolean accept(ByteBuffer payload) throws TransportException {
+        return deliver(payload, false);
+    }
+
+    @Override
+    public boolean acceptOwned(ByteBuffer payload) throws TransportException {
+        return deliver(payload, true);
+    }
+
+    private boolean deliver(ByteBuffer payload, boolean isOwned) throws TransportException {
         cancelDeadline();
         ConnectionHandler handler = connection.handler();
         if (handler != null) {
             if (connection.isOpen()) {
                 long start = System.nanoTime();
-                handler.onFrame(connection, payload);
+                if (isOwned) {
+                    handler.onOwnedFrame(connection, payload);
+                } else {
+                    handler.onFrame(connection, payload);
+                }
                 sliceLeftNanos -= System.nanoTime() - start;
             }
         } else if (peer != null && !hasGreeted) {

@@ -10,6 +10,11 @@ public interface ConnectionHandler {
     /** The buffer is valid only during the call. A {@code MalformedException} thrown from here ends the connection. */
     void onFrame(Connection connection, ByteBuffer payload);
 
+    /** Comes in place of {@link #onFrame} when the buffer is the frame's own, so that it may be kept without a copy. */
+    default void onOwnedFrame(Connection connection, ByteBuffer payload) {
+        onFrame(connection, payload);
+    }
+
     /** All that had arrived has been given to {@link #onFrame}: the time to pass on what was collected. */
     default void onFramesRead(Connection connection) {}
 

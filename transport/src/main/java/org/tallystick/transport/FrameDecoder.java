@@ -23,6 +23,11 @@ final class FrameDecoder {
 
         /** Returns whether to go on to the next frame. */
         boolean accept(ByteBuffer payload) throws TransportException;
+
+        /** For a frame that was put together in a buffer of its own. */
+        default boolean acceptOwned(ByteBuffer payload) throws TransportException {
+            return accept(payload);
+        }
     }
 
     private final AtomicLong budgetBytes;
@@ -39,7 +44,8 @@ final class FrameDecoder {
     void decode(ByteBuf in, Sink sink) throws TransportException {
         while (readLength(in, sink)) {
             ByteBuffer payload;
-            if (filled == 0 && in.readableBytes() >= length) {
+            boolean isWhole = filled == 0 && in.readableBytes() >= length;
+            if (isWhole) {
                 payload = in.nioBuffer(in.readerIndex(), length);
                 in.skipBytes(length);
             } else {
@@ -50,7 +56,7 @@ final class FrameDecoder {
                 payload = ByteBuffer.wrap(partial, 0, length);
             }
             reset();
-            if (!sink.accept(payload)) {
+            if (!(isWhole ? sink.accept(payload) : sink.acceptOwned(payload))) {
                 return;
             }
         }

@@ -27,7 +27,12 @@ import org.tallystick.ledger.wire.ToNode;
 /** One subscriber's subscriptions in one group, kept up through every change of member. */
 final class Feed implements Traffic {
     /** Bounds what a member may have on its way, plus what waits for a paused application. */
-    private static final int WINDOW_BYTES = 4 * Limits.MIB;
+    private static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
+
+    /** The window doubles up to this while half of it is used within {@link #FAST_MICROS}, and halves otherwise. */
+    private static final int MAX_WINDOW_BYTES = 16 * Limits.MIB;
+
+    private static final long FAST_MICROS = 100 * Agenda.MILLIS;
 
     /** A node still sends the few reads that it had begun when the credit ran out. */
     private static final int MAX_OVERDRAFTS = 8;
@@ -50,6 +55,8 @@ final class Feed implements Traffic {
     private final HeadWatch watch;
     private final Backfill backfill;
     private @Nullable Link link;
+    private int windowBytes = MIN_WINDOW_BYTES;
+    private long grantedAtMicros;
     private long receivedBytes;
     private long freeSinceMicros;
 
@@ -199,9 +206,13 @@ final class Feed implements Traffic {
     }
 
     private void grantCredit() {
-        if (link != null && !subscriber.isPaused() && link.creditBytes <= WINDOW_BYTES / 2) {
-            link.send(new ToNode.Credit((int) (WINDOW_BYTES - link.creditBytes)));
-            link.creditBytes = WINDOW_BYTES;
+        if (link != null && !subscriber.isPaused() && link.creditBytes <= windowBytes / 2) {
+            boolean isFast = receivedBytes > 0 && context.now() - grantedAtMicros < FAST_MICROS;
+            windowBytes =
+                    isFast ? Math.min(2 * windowBytes, MAX_WINDOW_BYTES) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+            grantedAtMicros = context.now();
+            link.send(new ToNode.Credit((int) (windowBytes - link.creditBytes)));
+            link.creditBytes = windowBytes;
         }
     }
 
@@ -236,7 +247,7 @@ final class Feed implements Traffic {
         from.overdrafts = from.creditBytes > 0 ? 0 : from.overdrafts + 1;
         InvalidProofException.check(from.overdrafts <= MAX_OVERDRAFTS, "it delivers more than it was asked for");
         from.creditBytes -= range.sizeBytes();
-        if (from.creditBytes <= WINDOW_BYTES / 2) {
+        if (from.creditBytes <= windowBytes / 2) {
             subscribe.request();
         }
         Cursor cursor = cursors.get(range.partition());

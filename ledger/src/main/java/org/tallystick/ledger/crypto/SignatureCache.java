@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
  * of key, message and signature, so a lost race only costs a second check.
  */
 public final class SignatureCache {
-    private final @Nullable Digest[] valid;
+    private volatile @Nullable Digest[] table;
 
     public SignatureCache(int entries) {
-        valid = new Digest[entries];
+        table = new Digest[entries];
+    }
+
+    /** Forgets everything if it has to grow. */
+    public void growTo(int entries) {
+        if (table.length < entries) {
+            table = new Digest[entries];
+        }
     }
 
     public boolean verifies(VerifyingKey key, byte[] message, Signature signature) {
         Digest entry = Sha256.hash(
                 Sha256.Domain.CHECKED_SIGNATURE,
                 out -> out.put(key).put(signature).raw(message));
+        @Nullable Digest[] valid = table;
         int slot = Math.floorMod(entry.a(), valid.length);
         if (entry.equals(valid[slot])) {
             return true;
