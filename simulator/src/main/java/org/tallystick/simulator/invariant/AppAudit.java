@@ -32,6 +32,7 @@ public final class AppAudit {
 
     private final World world;
     private final Cast cast;
+ private final Chronicle chronicle;
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
     private final Set<PublisherId> honestPublishers = new HashSet<>();
@@ -40,7 +41,8 @@ public final class AppAudit {
     private final Map<Lane, Long> lastNumber = new HashMap<>();
     private final Map<Integer, List<Logged>> logs = new HashMap<>();
 
-    AppAudit(World world, Cast cast) {
+    AppAudit(World world, Cast cast, Chronicle chronicle) {
+ this.chronicle = chronicle;
         this.world = world;
         this.cast = cast;
         lastVoteMicros = new long[cast.size()];
@@ -126,6 +128,25 @@ public final class AppAudit {
                         && entry.batch.hash().equals(message.chainHash()),
                 () -> message + " is not what the log holds at offset " + expectedOffset);
         world.coverage().count(Milestone.MESSAGE_DELIVERED);
+    }
+
+    /** A subscriber was told that the offsets from {@code from} up to {@code to} are gone. */
+    public void onGap(int partition, long expectedOffset, long from, long to) {
+        Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
+                from == expectedOffset && to > from, () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                to <= chronicle.trimmedOffsets(partition), () -> "a subscriber skipped to offset " + to + " of partition " + partition);
+        world.coverage().count(Milestone.GAP_REPORTED);
+    }
+
+    /** The application was told that the message was logged, and has been trimmed since. */
+    public void onExpired(String text, int partition) {
+        Invariant.P1_RECEIPT_IS_TRUE.require(
+                logs.getOrDefault(partition, List.of()).stream()
+                        .limit(chronicle.trimmedOffsets(partition))
+                        .anyMatch(entry -> honestPublishers.contains(entry.publisher) && textOf(entry.record).equals(text)),
+                () -> "'" + text + "' is said to have expired");
+        world.coverage().count(Milestone.RECEIPT_EXPIRED);
     }
 
     public void onMemberLeft(MemberChange change) {

@@ -40,7 +40,8 @@ public final class Auditor {
     private final Chronicle chronicle;
     private final Cast cast;
     private final LogAudit log;
-    private final AppAudit apps;
+    private final RetentionAudit retention;
+ private final AppAudit apps;
     private final Map<Integer, VoteAudit> votes = new HashMap<>();
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
@@ -53,7 +54,8 @@ public final class Auditor {
         this.chronicle = chronicle;
         cast = new Cast(founders);
         log = new LogAudit(world, cast, chronicle);
-        apps = new AppAudit(world, cast);
+        retention = new RetentionAudit(world, founders, chronicle);
+ apps = new AppAudit(world, cast, chronicle);
         founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
         highestCounterSent = new long[founders.size()];
     }
@@ -75,9 +77,9 @@ public final class Auditor {
         return synced.get(witness).counterSeenFrom(member);
     }
 
-    /** An honest member's clock would accept batches dated up to this. */
-    public void allowDate(long millis) {
-        log.allowDate(millis);
+    public void onHonestClock(long dateMillis, long toleranceMillis) {
+        log.allowDate(dateMillis + toleranceMillis);
+        retention.onHonestClock(dateMillis);
     }
 
     public void onSynced(int member, List<JournalRecord> records) {
@@ -136,7 +138,10 @@ public final class Auditor {
                 cast.isQuorumWithLiars(commits),
                 () -> cast.nameOf(member) + " certified " + Describe.batch(last) + " on " + commits
                         + " honest commits");
-        log.onCertified(member, range).forEach(apps::onCertified);
+        for (Batch fresh : log.onCertified(member, range)) {
+ apps.onCertified(fresh);
+ retention.onCertified(fresh);
+ }
     }
 
     public void onSent(int member, PeerMessage message) {

@@ -42,6 +42,12 @@ public enum Invariant {
     RECOVERY_KEEPS_WHAT_WAS_SYNCED,
     /** A batch's date is one that an honest clock agreed to, and its governance height exists. */
     NO_FALSE_DATE,
+    /** A checkpoint's roots are those of the log that it describes. */
+    CHECKPOINTS_ARE_TRUE,
+    /** No checkpoint trims a record that its topic's retention still covers, and nobody skips one that is not trimmed. */
+    NOTHING_IS_DROPPED_EARLY,
+    /** Once faults stop, what has expired is trimmed, and its disk space is freed. */
+    EXPIRED_DATA_GOES,
     /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */
     HONEST_MEMBERS_ARE_BELIEVED,
     /** No input stops an honest node or client, or makes it spin. */

@@ -28,7 +28,9 @@ import org.tallystick.simulator.world.Founders;
 
 /** Makes well-formed things that are not true. */
 final class Forger {
-    private final Founders founders;
+    static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
+
+ private final Founders founders;
     private final Chronicle chronicle;
     private final Dice dice;
 
@@ -48,7 +50,13 @@ final class Forger {
     }
 
     static Batch rebuild(Batch model, ChainHead parent, long timeMillis, List<Slice> slices) {
-        return Batch.after(parent, 0, 0, timeMillis, model.header().governanceHeight(), slices);
+        Checkpoint checkpoint = model.checkpoint();
+ long governanceHeight = model.header().governanceHeight();
+ return checkpoint == null ? Batch.after(parent, 0, 0, timeMillis, governanceHeight, slices) : Batch.checkpointAfter(parent, 0, 0, timeMillis, governanceHeight, checkpoint);
+    }
+
+    static Batch checkpoint(Batch model, long timeMillis, Checkpoint content) {
+        return Batch.checkpointAfter(parentOf(model), 0, 0, timeMillis, model.header().governanceHeight(), content);
     }
 
     static Batch withSlices(Batch model, List<Slice> slices) {
@@ -74,7 +82,10 @@ final class Forger {
     }
 
     Batch altered(Batch batch) {
-        var slices = new ArrayList<>(batch.slices());
+        if (batch.slices().isEmpty()) {
+ return rival(batch, parentOf(batch));
+ }
+ var slices = new ArrayList<>(batch.slices());
         slices.set(0, altered(slices.getFirst()));
         return withSlices(batch, slices);
     }

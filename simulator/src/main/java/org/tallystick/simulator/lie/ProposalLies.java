@@ -21,7 +21,6 @@ import org.tallystick.simulator.world.World;
 
 /** A leader's lies. */
 final class ProposalLies implements Tactics {
-    private static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
     private static final List<Lie> CORRUPTIONS = List.of(
             Lie.FORGED_SLICE,
             Lie.FORGED_SLICE_CALLED_INHERITED,
@@ -105,6 +104,9 @@ final class ProposalLies implements Tactics {
 
     private Proposal.@Nullable Entry corrupt(Proposal.Entry entry, Lie lie) {
         Batch real = entry.batch();
+ if (real.slices().isEmpty()) {
+ return null;
+ }
         ChainHead parent = Forger.parentOf(real);
         long time = real.header().timeMillis();
         Batch corrupt = switch (lie) {
@@ -112,7 +114,7 @@ final class ProposalLies implements Tactics {
             case GOOD_TAGS_ON_A_BAD_SIGNATURE -> withUnsignedSlice(real);
             case REPLAYED_SLICE -> withOldSlice(real);
             case SKIPPED_SLICE -> withoutAPredecessor(real);
-            case FALSE_DATE -> Forger.rebuild(real, parent, time + YEAR_MILLIS, real.slices());
+            case FALSE_DATE -> Forger.rebuild(real, parent, time + Forger.YEAR_MILLIS, real.slices());
             case FALSE_GOVERNANCE_HEIGHT ->
                 Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
             case OLD_GOVERNANCE_HEIGHT ->
@@ -143,7 +145,7 @@ final class ProposalLies implements Tactics {
 
     /** Often a publisher's first slice, which is the one that a replica with no memory of it would take. */
     private @Nullable Batch withOldSlice(Batch real) {
-        List<Batch> log = gang.chronicle.log(real.partition());
+        List<Batch> log = gang.chronicle.log(real.partition()).stream().filter(batch -> !batch.slices().isEmpty()).toList();
         if (log.isEmpty()) {
             return null;
         }

@@ -160,7 +160,7 @@ final class NodeProcess implements Effects {
         Clock clock = machine.clock();
         replica.setTime(clock.monotonicMicros(), clock.dateMillis());
         if (machine.isHonest()) {
-            stage.auditor().allowDate(clock.dateMillis() + stage.tuning().clockToleranceMillis());
+            stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
         }
         while (!inbox.isEmpty()) {
             inbox.remove().run();
@@ -205,10 +205,15 @@ final class NodeProcess implements Effects {
         CertifiedRange certified = range.get();
         world.trace(machine, () -> "certified " + Describe.range(certified));
         stage.auditor().onCertified(machine.member(), certified);
-        Long before = heights.put(certified.partition(), certified.last().height());
-        Invariant.P2_ONE_LOG.require(
-                batches.getFirst().height() == (before == null ? 0 : before) + 1,
+        long before = heights.getOrDefault(certified.partition(), 0L);
+        long after = batches.getFirst().height() - 1;
+        heights.put(certified.partition(), certified.last().height());
+        if (after != before) {
+            Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                after > before && after <= stage.chronicle().trimmedHeights(certified.partition()),
                 () -> machine + " announced " + Describe.range(certified) + " after height " + before);
+            world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
+        }
         serving.certified(batches, range);
     }
 

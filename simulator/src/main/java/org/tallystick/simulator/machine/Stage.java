@@ -20,7 +20,7 @@ public record Stage(
 
     public static Stage of(World world, int members, Tuning tuning) {
         var founders = Founders.of(members);
-        var chronicle = new Chronicle();
+        var chronicle = new Chronicle(world);
         var auditor = new Auditor(world, founders, chronicle);
         var network = new Network(world, chronicle, auditor);
         return new Stage(world, founders, chronicle, auditor, network, new SignatureCache(1 << 15), tuning);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -22,16 +23,22 @@ import org.tallystick.ledger.proof.Leaf;
 
 /** Everything that anyone has ever sent. The checks use it to read votes, and the liars to know what to lie about. */
 public final class Chronicle {
-    private final Map<Digest, Batch> batches = new HashMap<>();
+    private final World world;
+ private final Map<Digest, Long> firstSeenMillis = new HashMap<>();
+ private final Map<Digest, Batch> batches = new HashMap<>();
     private final Map<BundleId, Bundle> bundles = new HashMap<>();
     private final Map<Digest, Admission> admissions = new HashMap<>();
     private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
     private final Map<Integer, List<Batch>> logs = new HashMap<>();
 
+    public Chronicle(World world) {
+        this.world = world;
+    }
+
     public void add(Proposal proposal) {
         add(proposal.bundle());
         for (Proposal.Entry entry : proposal.entries()) {
-            batches.putIfAbsent(entry.batch().hash(), entry.batch());
+            add(entry.batch());
         }
     }
 
@@ -41,6 +48,7 @@ public final class Chronicle {
 
     public void add(Batch batch) {
         batches.putIfAbsent(batch.hash(), batch);
+ firstSeenMillis.putIfAbsent(batch.hash(), world.trueDateMillis());
     }
 
     /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */
@@ -80,6 +88,29 @@ public final class Chronicle {
     /** The partition's log, in the pieces in which it was first certified. */
     public List<CertifiedRange> ranges(int partition) {
         return Collections.unmodifiableList(certified.getOrDefault(partition, List.of()));
+    }
+
+    /** The true date at which the batch was first proposed. */
+    public long firstSeenMillis(Batch batch) {
+        return firstSeenMillis.getOrDefault(batch.hash(), world.trueDateMillis());
+    }
+
+    /** The end of what the partition's checkpoints up to this height have trimmed, if they have trimmed anything. */
+    public Optional<ChainHead> trimPoint(int partition, long height) {
+        return log(partition).reversed().stream()
+                .filter(batch -> batch.height() <= height)
+                .flatMap(batch -> Stream.ofNullable(batch.checkpoint()))
+                .map(checkpoint -> checkpoint.start().head())
+                .findFirst()
+                .filter(head -> head.height() > 0);
+    }
+
+    public long trimmedOffsets(int partition) {
+        return trimPoint(partition, Long.MAX_VALUE).map(ChainHead::nextOffset).orElse(0L);
+    }
+
+    public long trimmedHeights(int partition) {
+        return trimPoint(partition, Long.MAX_VALUE).map(ChainHead::height).orElse(0L);
     }
 
     /** The partitions with a certified batch. */

@@ -35,7 +35,7 @@ public final class Describe {
             case Heartbeat heartbeat -> heartbeat(heartbeat);
             case NewViews starts -> "NEW-VIEW " + all(starts.views(), Describe::newView);
             case LockChain chain -> "lock " + proof(chain.proof()) + " " + all(chain.batches(), Describe::batch);
-            case HistoryReply reply -> "history " + all(reply.ranges(), Describe::range);
+            case HistoryReply reply -> "history " + all(reply.ranges(), Describe::range) + (reply.starts().isEmpty() ? "" : " from trim points");
             default -> message.toString();
         };
     }
@@ -55,7 +55,11 @@ public final class Describe {
                 "refused p" + refused.partition() + " #" + refused.firstSequence() + " " + refused.reason();
             case ToClient.Latest latest -> "latest " + (latest.proof() == null ? "none" : sliceProof(latest.proof()));
             case ToClient.Deliver deliver -> "deliver " + range(deliver.range());
-            case ToClient.HeadProof head ->
+            case ToClient.Trimmed trimmed -> "trimmed p" + trimmed.proof().partition() + " to h" + trimmed.proof().checkpoint().start().height();
+ case ToClient.Fetched fetched -> "fetched " + (fetched.range() == null ? "nothing" : range(fetched.range()));
+ case ToClient.LatestCheckpoint latest -> "checkpoint p" + latest.partition();
+ case ToClient.Expired expired -> "expired below #" + expired.proof().entry().nextSequence();
+ case ToClient.HeadProof head ->
                 "head p" + head.partition() + " h"
                         + (head.proof() == null ? 0 : head.proof().header().height());
             default -> answer.toString();
@@ -98,8 +102,9 @@ public final class Describe {
     }
 
     private static String entry(Proposal.Entry entry) {
+ Checkpoint checkpoint = entry.batch().checkpoint();
         return leaf(Leaf.of(entry.view(), entry.batch())) + " on "
-                + hash(entry.batch().header().parent()) + (entry.admissions().isEmpty() ? " inherited" : "");
+                + hash(entry.batch().header().parent()) + (checkpoint != null ? " checkpoint, trims to h" + checkpoint.start().height() : entry.admissions().isEmpty() ? " inherited" : "");
     }
 
     private static String proof(QuorumProof proof) {

@@ -1,0 +1,97 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.List;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.index.Checkpoint;
+
+/** Checks each certified checkpoint against the whole log, which only the simulator still has. */
+final class RetentionAudit {
+    private final World world;
+    private final Chronicle chronicle;
+    private final Catalog catalog;
+    private long leastDateErrorMillis;
+    private long greatestDateErrorMillis;
+
+    RetentionAudit(World world, Founders founders, Chronicle chronicle) {
+        this.world = world;
+        this.chronicle = chronicle;
+        catalog = new Catalog(founders.roster());
+    }
+
+    void onHonestClock(long dateMillis) {
+        long error = dateMillis - world.trueDateMillis();
+        leastDateErrorMillis = Math.min(leastDateErrorMillis, error);
+        greatestDateErrorMillis = Math.max(greatestDateErrorMillis, error);
+    }
+
+    void onCertified(Batch batch) {
+        if (batch.partition() == Catalog.GOVERNANCE_PARTITION) {
+            catalog.apply(batch);
+        }
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint == null) {
+            return;
+        }
+        world.coverage().count(Milestone.CHECKPOINT_CERTIFIED);
+        List<Batch> before = chronicle.log(batch.partition()).subList(0, (int) batch.height() - 1);
+        Invariant.CHECKPOINTS_ARE_TRUE.require(
+                checkpoint.here().height() == before.size()
+                        && describes(checkpoint.here(), before)
+                        && describes(checkpoint.start(), before),
+                () -> Describe.batch(batch) + " holds " + checkpoint);
+        checkTrim(batch, before, (int) checkpoint.start().height());
+    }
+
+    private static boolean describes(Snapshot snapshot, List<Batch> log) {
+        if (snapshot.height() == 0 || snapshot.height() > log.size()) {
+            return snapshot.height() == 0 && snapshot.publishers() == 0;
+        }
+        List<Batch> covered = log.subList(0, (int) snapshot.height());
+        var sequences = new HashMap<PublisherId, SequenceEntry>();
+        covered.stream().flatMap(batch -> batch.slices().stream()).map(Slice::header).forEachOrdered(slice -> sequences.put(
+                slice.publisher(), new SequenceEntry(slice.publisher(), slice.session(), slice.firstSequence() + slice.count())));
+        return snapshot.head().equals(covered.getLast().head())
+                && snapshot.totalBytes() == bytesOf(covered)
+                && snapshot.historyRoot().equals(MerkleTree.rootOf(covered.stream().map(Batch::hash).toList()))
+                && snapshot.publishers() == sequences.size()
+                && snapshot.sequencesRoot().equals(new SequenceTree(sequences.values()).root());
+    }
+
+    /** Age is measured in true time, less the most that honest clocks have disagreed. No batch's own date is believed. */
+    private void checkTrim(Batch checkpoint, List<Batch> before, int trimHeight) {
+        int youngest = trimHeight - 1;
+        while (youngest >= 0 && before.get(youngest).slices().isEmpty()) {
+            youngest--;
+        }
+        if (youngest < 0) {
+            return;
+        }
+        Batch dropped = before.get(youngest);
+        Retention retention = catalog.retentionOf(checkpoint.partition());
+        long ageMillis = world.trueDateMillis() - chronicle.firstSeenMillis(dropped);
+        long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis() || bytesKept >= retention.bytes(),
+                () -> Describe.batch(checkpoint) + " drops " + Describe.batch(dropped) + " after " + ageMillis + " ms and "
+                        + bytesKept + " bytes, under " + retention);
+        world.coverage().count(bytesKept >= retention.bytes() ? Milestone.TRIMMED_BY_SIZE : Milestone.TRIMMED_BY_AGE);
+    }
+
+    private static long bytesOf(List<Batch> batches) {
+        return batches.stream().mapToLong(Batch::sizeBytes).sum();
+    }
+}
