@@ -99,9 +99,13 @@ public final class SimulatedExchange {
 
     /** Asks for a topic, and calls back once it exists. */
     public void createTopic(String name, int partitions, int home, Consumer<Topic> whenCreated) {
+        createTopic(name, partitions, Retention.DEFAULT, home, whenCreated);
+    }
+
+    public void createTopic(String name, int partitions, Retention retention, int home, Consumer<Topic> whenCreated) {
         var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
         admin.use(client -> admin.whenDone(
-                client.createTopic(name, partitions),
+                client.createTopic(name, partitions, retention),
                 creation -> {
                     admin.kill();
                     whenCreated.accept(creation.topic());
@@ -120,6 +124,10 @@ public final class SimulatedExchange {
     /** A subscriber that talks to no other member. Nobody waits for it to finish. */
     public SubscriberApp readerOfOnly(int member, Topic topic) {
         return new SubscriberApp(stage, newApp(member, "reader"), ClientOptions.DEFAULT.withOnlyMember(member), topic);
+    }
+
+    public void browseAt(int home, Topic topic, int partitionIndex) {
+        Browser.browse(stage, newApp(home, "browser"), topic, partitionIndex);
     }
 
     private Founders.App newApp(int home, String kind) {
@@ -185,6 +193,15 @@ public final class SimulatedExchange {
                 .findFirst()
                 .map(partition ->
                         machine + " stays at height " + machine.height(partition) + " of partition " + partition);
+    }
+
+    /** Until every record of the topic has been trimmed, as it must be in the end if its retention is short. */
+    public void runUntilExpired(Topic topic) {
+        await(Invariant.EXPIRED_DATA_GOES, () -> IntStream.range(0, topic.partitionCount())
+                .map(topic::partitionId)
+                .filter(partition -> stage.chronicle().trimmedOffsets(partition) < stage.auditor().apps().endOffset(partition))
+                .mapToObj(partition -> "partition " + partition + " keeps records that have expired")
+                .findFirst());
     }
 
     /** The leader in the highest view that an honest member is in. */

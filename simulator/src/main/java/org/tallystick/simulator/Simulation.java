@@ -93,6 +93,9 @@ public final class Simulation {
         exchange.runUntilCaughtUp(exchange.honest());
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         if (dice.chance(0.3)) {
+            traffic.topics().stream().filter(topic -> topic.retention().millis() < 10_000).forEach(exchange::runUntilExpired);
+        }
+        if (dice.chance(0.3)) {
             readFromOneMemberAlone();
         }
     }
@@ -198,19 +201,18 @@ public final class Simulation {
                 () -> alone + " does not say that it is cut off");
         Topic topic = traffic.topics().getFirst();
         SubscriberApp reader = exchange.readerOfOnly(alone.member(), topic);
-        long held = IntStream.range(0, topic.partitionCount())
-                .map(topic::partitionId)
-                .mapToLong(partition -> exchange.stage().chronicle().log(partition).stream()
-                        .limit(alone.height(partition))
-                        .mapToLong(batch -> batch.header().recordCount())
-                        .sum())
-                .sum();
+        BooleanSupplier hasReadAll = () -> IntStream.range(0, topic.partitionCount())
+                .allMatch(index -> reader.nextOffset(index) >= endOffsetAt(alone, topic.partitionId(index)));
         Invariant.P5_READABLE_WHEN_CUT_OFF.require(
-                exchange.reaches(() -> reader.received().size() >= held, SimulatedExchange.PATIENCE_MICROS)
+                exchange.reaches(hasReadAll, SimulatedExchange.PATIENCE_MICROS)
                         && reader.received().stream().allMatch(Message::possiblyStale),
-                () -> alone + " served " + reader.received().size() + " of " + held
-                        + " messages, or served them as fresh");
+                () -> alone + " did not serve all that it holds, or served it as fresh");
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
                 !hopeless.isAcknowledged(), () -> alone + " alone acknowledged a message");
+    }
+
+    private long endOffsetAt(Machine machine, int partition) {
+        int height = (int) machine.height(partition);
+        return height == 0 ? 0 : exchange.stage().chronicle().log(partition).get(height - 1).header().nextOffset();
     }
 }

@@ -46,7 +46,8 @@ final class Storm {
                 this::loseOneKindOfMessage,
                 this::pause,
                 this::slowADisk,
-                this::shiftAClock,
+                this::fillDisks,
+ this::shiftAClock,
                 () -> crash(anyMachine()),
                 () -> crash(aLeader()),
                 this::blackOut,
@@ -72,7 +73,8 @@ final class Storm {
             machine.drives().cancelFailure();
             machine.drives().setSyncTime(World.MILLISECOND);
             machine.clock().setDateError(dice.nextLong(-1_000, 1_000));
-            machine.setHiddenFromApps(false);
+            machine.setDiskSpace(DiskSpace.ENOUGH);
+ machine.setHiddenFromApps(false);
             machine.setPaused(false);
             machine.start();
         }
@@ -156,6 +158,14 @@ final class Storm {
         world.record(Fault.SLOW_DISK, machine);
         machine.drives().setSyncTime(dice.anyScale(5 * World.MILLISECOND, World.SECOND));
         afterAWhile(() -> machine.drives().setSyncTime(World.MILLISECOND));
+    }
+
+    private void fillDisks() {
+        List<Machine> machines = dice.nextBoolean() ? List.of(aLeader()) : someMachines();
+        DiskSpace space = dice.nextBoolean() ? DiskSpace.LOW : DiskSpace.EXHAUSTED;
+        world.record(Fault.FULL_DISK, machines);
+        machines.forEach(machine -> machine.setDiskSpace(space));
+        afterAWhile(() -> machines.forEach(machine -> machine.setDiskSpace(DiskSpace.ENOUGH)));
     }
 
     /** Jumps ahead stay short, so that the true date overtakes any batch that they dated within the patience. */

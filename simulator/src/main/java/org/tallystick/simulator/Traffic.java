@@ -39,12 +39,23 @@ final class Traffic {
 
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
-        exchange.createTopic("topic-" + topicsAskedFor++, partitions, dice.nextInt(members), topic -> {
+        exchange.createTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
                 exchange.subscriberAt(dice.nextInt(members), topic);
             }
         });
+    }
+
+    private Retention drawRetention() {
+        long millis = dice.anyScale(1_000, 8_000);
+        long bytes = dice.anyScale(Limits.KIB, 64 * Limits.KIB);
+        return dice.oneOf(List.of(
+                Retention.DEFAULT,
+                Retention.DEFAULT,
+                new Retention(millis, Retention.UNLIMITED),
+                new Retention(Retention.UNLIMITED, bytes),
+                new Retention(millis, bytes)));
     }
 
     List<Topic> topics() {
@@ -69,6 +80,10 @@ final class Traffic {
                     () -> anyPartition()
                             .ifPresent(partition -> dice.oneOf(publishers)
                                     .askForSequence(topicOf(partition), partition.partition(), _ -> {})));
+        }
+        if (dice.chance(0.3)) {
+            world.repeat(World.SECOND, goesOn, () -> anyPartition().ifPresent(partition ->
+                    exchange.browseAt(dice.nextInt(members), topicOf(partition), partition.partition())));
         }
         if (dice.chance(0.2)) {
             world.repeat(World.SECOND / 2, goesOn, this::cheat);

@@ -14,8 +14,8 @@ public final class Publication {
     final int partitionIndex;
     final int paddingBytes;
 
-    @Nullable
-    Receipt receipt;
+    @Nullable Receipt receipt;
+ boolean hasExpired;
 
     Publication(String text, Topic topic, int partitionIndex, int paddingBytes) {
         this.text = text;
@@ -24,7 +24,12 @@ public final class Publication {
         this.paddingBytes = paddingBytes;
     }
 
-    public boolean isAcknowledged() {
+    /** True if the application was told that it is logged, but too long ago for a receipt. */
+ public boolean hasExpired() {
+ return hasExpired;
+ }
+
+ public boolean isAcknowledged() {
         return receipt != null;
     }
 

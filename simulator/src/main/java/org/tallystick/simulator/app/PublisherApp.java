@@ -113,8 +113,14 @@ public final class PublisherApp implements App {
         waiting.remove(publication);
     }
 
-    /** A message of its earlier run may still take the sequence number. Nothing else is a reason to fail. */
+    /** A receipt may expire, and a message of its earlier run may take the number. Nothing else is a reason to fail. */
     private void onFailure(Publication publication, ClientException failure) {
+        if (failure.failure() == Failure.RECEIPT_EXPIRED) {
+            audit.onExpired(publication.text, publication.partition());
+            publication.hasExpired = true;
+            waiting.remove(publication);
+            return;
+        }
         if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
             process.onUnexpected(failure);
         }

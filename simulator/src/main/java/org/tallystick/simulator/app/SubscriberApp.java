@@ -53,6 +53,14 @@ public final class SubscriberApp implements App {
             }
 
             @Override
+            public void onGap(Gap gap) {
+                int index = gap.topicPartition().partition();
+                long expected = nextOffset(index);
+                stage.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
+                positions.put(index, gap.resumeAt());
+            }
+
+            @Override
             public void onError(ClientException error) {
                 stage.world().after(0, () -> run.onUnexpected(error));
             }
@@ -73,7 +81,7 @@ public final class SubscriberApp implements App {
                 : Position.decode(saved.encode());
     }
 
-    private long nextOffset(int index) {
+    public long nextOffset(int index) {
         Position position = positions.get(index);
         return position == null ? 0 : position.nextOffset();
     }

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.invariant;
 
+import org.tallystick.simulator.world.Chronicle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,11 @@ public final class AppAudit {
     private record Lane(PublisherId publisher, int partition) {}
 
     /** One offset of the log. */
-    private record Logged(byte[] record, PublisherId publisher, long sequence, Batch batch) {}
+    private record Logged(byte[] record, PublisherId publisher, long sequence, Batch batch) {
+ long timeMillis() {
+ return batch.header().timeMillis();
+ }
+ }
 
     private final World world;
     private final Cast cast;
@@ -130,8 +135,20 @@ public final class AppAudit {
         world.coverage().count(Milestone.MESSAGE_DELIVERED);
     }
 
-    /** A subscriber was told that the offsets from {@code from} up to {@code to} are gone. */
-    public void onGap(int partition, long expectedOffset, long from, long to) {
+    /** Whatever a member says, a start by time or at the earliest message skips none that is kept. */
+    public void onStarted(int partition, Start start, long offset) {
+        Logged first = at(partition, offset);
+        Logged skipped = offset > chronicle.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
+        Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
+                start instanceof Start.Time(long millis)
+                        ? first != null && first.timeMillis() >= millis && (skipped == null || skipped.timeMillis() < millis)
+                        : skipped == null || !start.equals(Start.earliest()),
+                () -> "a start at " + start + " began with offset " + offset + " of partition " + partition);
+    }
+
+    public void onGap(int partition, long expectedOffset, Gap gap) {
+        long from = gap.fromOffset();
+        long to = gap.toOffset();
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
                 from == expectedOffset && to > from, () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
         Invariant.NOTHING_IS_DROPPED_EARLY.require(

@@ -16,7 +16,6 @@ import org.tallystick.simulator.world.Describe;
 import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
-import org.tallystick.storage.index.Checkpoint;
 
 /** Checks each certified checkpoint against the whole log, which only the simulator still has. */
 final class RetentionAudit {

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.lie;
 
+import org.tallystick.ledger.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

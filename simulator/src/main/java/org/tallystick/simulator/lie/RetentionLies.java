@@ -19,7 +19,6 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.storage.index.Checkpoint;
 
 /** Lies about what has expired. */
 final class RetentionLies implements Tactics {

@@ -27,6 +27,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
     private boolean hasRun;
+ private DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** A second machine for one member is its twin. */
     public Machine(Stage stage, int member) {
@@ -73,6 +74,15 @@ public final class Machine {
             world.trace(this, () -> pauses ? "pauses" : "resumes");
             process.setPaused(pauses);
         }
+    }
+
+    /** What its replica is told. The simulated disk itself has no limit. */
+    public void setDiskSpace(DiskSpace space) {
+        diskSpace = space;
+    }
+
+    DiskSpace diskSpace() {
+        return diskSpace;
     }
 
     /** Breaks its apps' connections and refuses new ones, or lets them in again. */

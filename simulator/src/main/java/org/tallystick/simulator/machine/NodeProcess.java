@@ -159,8 +159,9 @@ final class NodeProcess implements Effects {
     private void takeTurn() {
         Clock clock = machine.clock();
         replica.setTime(clock.monotonicMicros(), clock.dateMillis());
-        if (machine.isHonest()) {
-            stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
+        replica.setDiskSpace(machine.diskSpace());
+ if (machine.isHonest()) {
+ stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
         }
         while (!inbox.isEmpty()) {
             inbox.remove().run();

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.world;
 
+import org.tallystick.ledger.log.ChainHead;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

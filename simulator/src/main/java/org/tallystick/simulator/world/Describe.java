@@ -1,5 +1,6 @@
 package org.tallystick.simulator.world;
 
+import org.tallystick.ledger.log.Checkpoint;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;

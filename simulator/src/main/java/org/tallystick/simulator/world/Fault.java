@@ -12,6 +12,7 @@ public enum Fault {
     CONNECTION_BROKEN,
     PAUSE,
     SLOW_DISK,
+    FULL_DISK,
     CLOCK_SKEW,
     CLOCK_JUMP,
     PROCESS_KILLED,
