@@ -1,5 +1,8 @@
 package org.tallystick.simulator;
 
+import org.tallystick.simulator.app.Browser;
+import java.util.stream.IntStream;
+import org.tallystick.ledger.log.Retention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.consensus.DiskSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -33,6 +33,23 @@ class LyingLeaderTest extends Story {
     }
 
     @Test
+    void aRestartedMemberDoesNotPrepareASecondStory() {
+        liar(NORTH_PORT, Lie.SECOND_STORY_AFTER_A_RESTART);
+        Runnable lift = loseVotes(Phase.PREPARE, exchange.machines());
+        Publication release = publish("release");
+        exchange.runFor(SECOND / 5);
+
+        member(EAST_BANK).cutPower();
+        member(EAST_BANK).start();
+        exchange.runFor(SECOND / 2);
+        lift.run();
+        exchange.runUntil(release::isAcknowledged);
+
+        assertHappened(Lie.SECOND_STORY_AFTER_A_RESTART);
+        assertThat(exchange.count(Milestone.RIVAL_BATCH_PREPARED)).isZero();
+    }
+
+    @Test
     void twinLeadersCannotForkTheLog() {
         Machine twin = exchange.addTwinOf(NORTH_PORT);
         twin.start();

@@ -46,8 +46,12 @@ abstract class Story {
     }
 
     final Topic topicOf(String name, int partitions) {
+ return topicOf(name, partitions, Retention.DEFAULT);
+ }
+
+ final Topic topicOf(String name, int partitions, Retention retention) {
         var created = new ArrayList<Topic>();
-        exchange.createTopic(name, partitions, CUSTOMS, created::add);
+        exchange.createTopic(name, partitions, retention, CUSTOMS, created::add);
         exchange.runUntil(() -> !created.isEmpty());
         exchange.runUntilCaughtUp(exchange.machines());
         return created.getFirst();

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.app;
 
+import org.tallystick.client.model.Gap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

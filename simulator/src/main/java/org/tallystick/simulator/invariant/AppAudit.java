@@ -1,5 +1,7 @@
 package org.tallystick.simulator.invariant;
 
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Start;
 import org.tallystick.simulator.world.Chronicle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.invariant;
 
+import org.tallystick.ledger.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import org.tallystick.ledger.crypto.MerkleTree;

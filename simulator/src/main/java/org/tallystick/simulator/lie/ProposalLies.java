@@ -38,7 +38,9 @@ final class ProposalLies implements Tactics {
     private final Liar liar;
     private final Conspiracy gang;
     private final Map<BundleId, Stories> stories = new HashMap<>();
-    private final Map<Digest, Batch> rivals = new HashMap<>();
+    private final Map<Integer, Long> boots = new HashMap<>();
+ private final Map<Integer, Proposal.Entry> lastProposed = new TreeMap<>();
+ private final Map<Digest, Batch> rivals = new HashMap<>();
 
     ProposalLies(Liar liar) {
         this.liar = liar;
@@ -67,6 +69,7 @@ final class ProposalLies implements Tactics {
     }
 
     private Stories storiesFor(Proposal honest) {
+ honest.entries().forEach(entry -> lastProposed.put(entry.batch().partition(), entry));
         if (liar.tells(Lie.TWO_PROPOSALS_FOR_ONE_SLOT)) {
             Proposal other = backed(honest.entries().stream().map(this::rivalOf).toList());
             return new Stories(other, honest);
@@ -177,12 +180,27 @@ final class ProposalLies implements Tactics {
             }
             liar.broadcast(backed(List.of(rivalOf(new Proposal.Entry(view, entry.batch(), List.of())))));
         }
+        if (message instanceof Heartbeat heartbeat) {
+            Long earlierBoot = boots.put(peer, heartbeat.boot());
+            if (earlierBoot != null && earlierBoot != heartbeat.boot()) {
+                testMemoryOf(peer);
+            }
+        }
         if (message instanceof Relay relay) {
             List<Submission> allowed =
                     relay.submissions().stream().filter(this::allows).toList();
             return allowed.isEmpty() ? List.of() : List.of(new Relay(allowed));
         }
         return List.of(message);
+    }
+
+    /** A member that has just restarted is offered a rival of each batch that it may have prepared last. */
+    private void testMemoryOf(int peer) {
+        if (!lastProposed.isEmpty() && liar.always(Lie.SECOND_STORY_AFTER_A_RESTART) && liar.told(Lie.SECOND_STORY_AFTER_A_RESTART)) {
+            liar.send(peer, backed(lastProposed.values().stream()
+                    .map(entry -> gang.forger.entry(entry.view(), Forger.rival(entry.batch(), Forger.parentOf(entry.batch())), null))
+                    .toList()));
+        }
     }
 
     @Override

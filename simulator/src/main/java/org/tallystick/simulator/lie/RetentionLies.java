@@ -1,5 +1,6 @@
 package org.tallystick.simulator.lie;
 
+import org.tallystick.ledger.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -110,7 +110,15 @@ public final class Drives {
         return !needsWitness || surveysHeard.contains(peer);
     }
 
-    public long syncs() {
+    public long bytesOnDisk() {
+ return disk.sizeBytes();
+ }
+
+ public long bytesInIndex() {
+ return index.sizeBytes();
+ }
+
+ public long syncs() {
         return disk.syncs();
     }
 

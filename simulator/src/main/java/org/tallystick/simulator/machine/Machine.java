@@ -1,5 +1,6 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.consensus.DiskSpace;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -117,7 +117,11 @@ final class SimulatedDisk implements Disk {
         return file;
     }
 
-    long syncs() {
+    long sizeBytes() {
+ return files.values().stream().mapToLong(SimulatedFile::size).sum();
+ }
+
+ long syncs() {
         return syncs;
     }
 

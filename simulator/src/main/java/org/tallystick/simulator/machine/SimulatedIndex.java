@@ -61,7 +61,11 @@ final class SimulatedIndex implements KeyValueStore {
     @Override
     public void close() {}
 
-    void crash(Dice dice) {
+    long sizeBytes() {
+ return current.entrySet().stream().mapToLong(entry -> entry.getKey().length + entry.getValue().length).sum();
+ }
+
+ void crash(Dice dice) {
         keepFirst(dice.nextInt(unflushed.size() + 1));
         if (dice.chance(0.05)) {
             flushed.clear();
