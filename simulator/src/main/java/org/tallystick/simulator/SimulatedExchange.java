@@ -198,6 +198,13 @@ public final class SimulatedExchange {
                         machine + " stays at height " + machine.height(partition) + " of partition " + partition);
     }
 
+    /** Until its scrub has been through all of its history, and has left no damage. */
+    public void runUntilMended(Machine machine) {
+        long rounds = machine.scrubRounds();
+        await(Invariant.ROT_IS_REPAIRED, () -> machine.scrubRounds() >= rounds + 2 && !machine.knowsOfDamage()
+                ? Optional.empty() : Optional.of(machine + " is not mended"));
+    }
+
     /** Until every record of the topic has been trimmed, as it must be in the end if its retention is short. */
     public void runUntilExpired(Topic topic) {
         await(Invariant.EXPIRED_DATA_GOES, () -> IntStream.range(0, topic.partitionCount())

@@ -95,8 +95,10 @@ public final class Simulation {
         if (dice.chance(0.3)) {
             traffic.topics().stream().filter(topic -> topic.retention().millis() < 10_000).forEach(exchange::runUntilExpired);
         }
-        if (dice.chance(0.3)) {
-            readFromOneMemberAlone();
+        List<Machine> rotten = exchange.honest().stream().filter(machine -> machine.drives().isRotten()).toList();
+        rotten.forEach(exchange::runUntilMended);
+        if (!rotten.isEmpty() || dice.chance(0.3)) {
+            readFromOneMemberAlone(dice.oneOf(rotten.isEmpty() ? exchange.honest() : rotten));
         }
     }
 
@@ -186,10 +188,7 @@ public final class Simulation {
         return isOwed;
     }
 
-    private void readFromOneMemberAlone() {
-        Machine alone = dice.oneOf(exchange.honest().stream()
-                .filter(machine -> !machine.drives().isRotten())
-                .toList());
+    private void readFromOneMemberAlone(Machine alone) {
         exchange.machines().stream().filter(machine -> !machine.equals(alone)).forEach(Machine::cutPower);
         if (dice.nextBoolean()) {
             alone.cutPower();

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.ledger.log.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;

@@ -48,7 +48,11 @@ public final class AppProcess {
                 stage.dice());
     }
 
-    /** Gives the engine an input. */
+    long dateMillis() {
+ return clock.dateMillis();
+ }
+
+ /** Gives the engine an input. */
     public void use(Consumer<ClientEngine> input) {
         guard(() -> input.accept(engine));
         alarm.ringWithin(stage.dice().around(200));

@@ -36,6 +36,8 @@ public final class PublisherApp implements App {
     private AppProcess process;
     private @Nullable PublisherEngine engine;
     private boolean hasForgotten;
+ private long latestDateMillis;
+ private boolean isBehindAnEarlierRun;
 
     /** @param keepsAnOutbox if so, it knows each message's sequence number, and resends under it */
     public PublisherApp(Stage stage, Founders.App identity, ClientOptions options, boolean keepsAnOutbox) {
@@ -52,7 +54,11 @@ public final class PublisherApp implements App {
         byPartition
                 .computeIfAbsent(publication.partition(), _ -> new ArrayList<>())
                 .add(publication);
-        send(publication, publication.message());
+        if (keepsAnOutbox && isBehindAnEarlierRun) {
+            resend(publication);
+        } else {
+            send(publication, publication.message());
+        }
         return publication;
     }
 
@@ -121,6 +127,12 @@ public final class PublisherApp implements App {
             waiting.remove(publication);
             return;
         }
+        if (failure.failure() == Failure.OUTCOME_UNKNOWN && isBehindAnEarlierRun && !keepsAnOutbox) {
+            // An earlier run with a later date looks like a successor, and what it logged can no longer be compared.
+            audit.requireTrimmedSliceOf(Objects.requireNonNull(engine).id(), publication.partition());
+            waiting.remove(publication);
+            return;
+        }
         if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
             process.onUnexpected(failure);
         }
@@ -131,8 +143,10 @@ public final class PublisherApp implements App {
     @Override
     public void restart() {
         stage.world().record(Fault.APP_RESTART, process);
-        process.kill();
-        process = new AppProcess(stage, identity, options);
+        latestDateMillis = Math.max(latestDateMillis, process.dateMillis());
+ process.kill();
+ process = new AppProcess(stage, identity, options);
+ isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
         engine = null;
         List<Publication> unacknowledged = List.copyOf(waiting);
         waiting.clear();

@@ -168,6 +168,12 @@ public final class AppAudit {
         world.coverage().count(Milestone.RECEIPT_EXPIRED);
     }
 
+    public void requireTrimmedSliceOf(PublisherId publisher, int partition) {
+        Invariant.P6_NO_FALSE_FAILURE.require(
+                logs.getOrDefault(partition, List.of()).stream().limit(chronicle.trimmedOffsets(partition)).anyMatch(entry -> entry.publisher.equals(publisher)),
+                () -> "an outcome is called unknown, though partition " + partition + " has trimmed nothing of its publisher");
+    }
+
     public void onMemberLeft(MemberChange change) {
         boolean isAccused = change.reason() == MemberChange.Reason.LYING;
         Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(!isAccused || !cast.isHonest(change.member()), change::toString);

@@ -48,6 +48,8 @@ public enum Invariant {
     NOTHING_IS_DROPPED_EARLY,
     /** Once faults stop, what has expired is trimmed, and its disk space is freed. */
     EXPIRED_DATA_GOES,
+    /** Once faults stop, the scrub finds rotten history, and peers supply a good copy. */
+    ROT_IS_REPAIRED,
     /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */
     HONEST_MEMBERS_ARE_BELIEVED,
     /** No input stops an honest node or client, or makes it spin. */

@@ -1,5 +1,7 @@
 package org.tallystick.simulator.lie;
 
+import org.tallystick.consensus.message.Heartbeat;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -89,8 +89,8 @@ public final class Drives {
         world.record(isPresent ? Milestone.AMNESIA_FOUND : Milestone.REJOINED, name);
     }
 
-    void onDamageFound(DamagedHistoryException damage) {
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten, () -> name + " found: " + damage.getMessage());
+    void onDamageFound(String damage) {
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten, () -> name + " found: " + damage);
         world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
     }
 

@@ -152,6 +152,14 @@ public final class Machine {
         return process == null ? 0 : process.store().height(partition);
     }
 
+    public long scrubRounds() {
+        return process == null ? 0 : process.upkeep().scrubRounds();
+    }
+
+    public boolean knowsOfDamage() {
+        return process != null && !process.store().damage().isEmpty();
+    }
+
     public Map<Integer, Long> views() {
         return process == null ? Map.of() : process.replica().views();
     }

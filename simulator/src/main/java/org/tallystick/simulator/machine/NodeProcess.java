@@ -54,7 +54,8 @@ final class NodeProcess implements Effects {
     private final Inspector inspector;
     private final Notary notary;
     private final HistoryServer historyServer;
-    private final Serving serving;
+    private final Upkeep upkeep;
+ private final Serving serving;
     private final Replica replica;
     private final Alarm alarm;
     private final List<Integer> peers;
@@ -89,12 +90,19 @@ final class NodeProcess implements Effects {
         }
         inspector = new Inspector(seat, keys.agreement(), stage.signatures());
         notary = new Notary(seat, keys.signing(), records -> machine.drives().append(store, records));
-        historyServer = new HistoryServer(store, machine.drives()::onDamageFound);
+        historyServer = new HistoryServer(store, damage -> machine.drives().onDamageFound(damage.toString()));
         var host = new Host();
         serving = new Serving(seat, recovered, inspector, store, host, List.of(host));
         boot = stage.dice().nextLong();
         replica = new Replica(seat, stage.tuning(), boot, recovered, this);
+        upkeep = new Upkeep(stage, machine, store);
         alarm.ringWithin(0);
+        after(Upkeep.GAP_MICROS, this::doChores);
+    }
+
+    private void doChores() {
+        upkeep.step().ifPresent(query -> send(stage.dice().oneOf(peers), query));
+        after(Upkeep.GAP_MICROS, this::doChores);
     }
 
     /** Runs a task of this process later, unless it has died by then. */
@@ -145,7 +153,9 @@ final class NodeProcess implements Effects {
     private void inspect(Machine from, PeerMessage message) {
         try {
             Inspected inspected = inspector.inspect(from.member(), message);
-            give(() -> replica.onPeerMessage(inspected));
+            if (!upkeep.take(message)) {
+ give(() -> replica.onPeerMessage(inspected));
+ }
         } catch (InvalidProofException e) {
             from.onRejected(e);
         }
@@ -257,7 +267,11 @@ final class NodeProcess implements Effects {
         return replica;
     }
 
-    Store store() {
+    Upkeep upkeep() {
+ return upkeep;
+ }
+
+ Store store() {
         return store;
     }
 
@@ -287,7 +301,7 @@ final class NodeProcess implements Effects {
 
         @Override
         public void onDamage(int partition, DamagedHistoryException damage) {
-            machine.drives().onDamageFound(damage);
+            machine.drives().onDamageFound(damage.toString());
         }
 
         @Override

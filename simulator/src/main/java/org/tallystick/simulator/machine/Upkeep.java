@@ -1,0 +1,67 @@
+package org.tallystick.simulator.machine;
+
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+
+/** Stands in for the node's chores: it lets the store free space and scrub, and fetches good copies of what is rotten. */
+final class Upkeep {
+    static final long GAP_MICROS = World.SECOND / 2;
+
+    private static final int SCRUB_STEP_BYTES = 32 * Limits.KIB;
+    /** The replica's own queries count from 1. */
+    private static final long REPAIR_QUERY = -1;
+
+    private final Stage stage;
+    private final Machine machine;
+    private final Store store;
+    private long scrubRounds;
+
+    Upkeep(Stage stage, Machine machine, Store store) {
+        this.stage = stage;
+        this.machine = machine;
+        this.store = store;
+    }
+
+    /** Returns what to ask some peer, if anything is damaged. */
+    Optional<HistoryQuery> step() {
+        store.diskSpace();
+        scrubRounds = store.scrub(SCRUB_STEP_BYTES).rounds();
+        List<Height> damage = store.damage();
+        if (damage.isEmpty()) {
+            return Optional.empty();
+        }
+        machine.drives().onDamageFound(damage.toString());
+        return Optional.of(new HistoryQuery(REPAIR_QUERY, damage.stream().limit(HistoryQuery.MAX_PARTITIONS).toList()));
+    }
+
+    /** Returns false if the inspected message is not for it. */
+    boolean take(PeerMessage message) {
+        if (!(message instanceof HistoryReply reply) || reply.id() >= 0) {
+            return false;
+        }
+        for (CertifiedRange range : reply.ranges()) {
+            LogStart start = reply.starts().stream()
+                    .filter(candidate -> candidate.trim().partition() == range.partition())
+                    .findFirst()
+                    .orElse(null);
+            if (store.repair(range, start)) {
+                stage.world().record(Milestone.DAMAGED_HISTORY_REPAIRED, machine);
+            }
+        }
+        return true;
+    }
+
+    long scrubRounds() {
+        return scrubRounds;
+    }
+}
