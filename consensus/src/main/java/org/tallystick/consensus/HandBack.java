@@ -31,6 +31,8 @@ final class HandBack {
             if (turn != 0
                     && partition.leader() == context.self()
                     && partition.isStarted()
+                    // The first choice may have lost it for making no checkpoints.
+                    && context.wallMillis < partition.chain.checkpointDueAtMillis()
                     && peers.hasServedProbation(partition.leaderOf(0))) {
                 viewChanges.plan(partition, partition.view() - turn + members);
                 handed++;

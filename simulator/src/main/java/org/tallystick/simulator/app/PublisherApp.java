@@ -1,5 +1,6 @@
 package org.tallystick.simulator.app;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

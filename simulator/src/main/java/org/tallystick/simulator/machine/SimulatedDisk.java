@@ -22,7 +22,7 @@ final class SimulatedDisk implements Disk {
     private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
     private long syncs;
     private boolean failsNextSync;
-    private boolean hasSyncFailed;
+    private @Nullable String failedFile;
 
     SimulatedDisk(PowerSupply power) {
         this.power = power;
@@ -68,10 +68,10 @@ final class SimulatedDisk implements Disk {
     @Override
     public void sync(String name) throws IOException {
         power.draw();
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(!hasSyncFailed, () -> "a failed sync was tried again");
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(!name.equals(failedFile), () -> "a failed sync was tried again");
         if (failsNextSync) {
             failsNextSync = false;
-            hasSyncFailed = true;
+            failedFile = name;
             throw new IOException("simulated failure of a sync");
         }
         file(name).sync();
@@ -126,7 +126,7 @@ final class SimulatedDisk implements Disk {
     }
 
     boolean hasSyncFailed() {
-        return hasSyncFailed;
+        return failedFile != null;
     }
 
     void failNextSync(boolean fails) {
@@ -135,7 +135,7 @@ final class SimulatedDisk implements Disk {
 
     /** Returns true if a write was torn. */
     boolean losePower(Dice dice) {
-        hasSyncFailed = false;
+        failedFile = null;
         dice.someOf(unsyncedNameChanges, 0.5).forEach(Runnable::run);
         unsyncedNameChanges.clear();
         boolean isTorn = false;
