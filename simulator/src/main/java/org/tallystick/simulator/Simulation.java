@@ -74,7 +74,7 @@ public final class Simulation {
     }
 
     private void run() {
-        exchange.network().setLatency(dice.anyScale(100, 30 * World.MILLISECOND));
+        exchange.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND));
         recruitLiars();
         exchange.startAll();
         traffic.addTopic();
@@ -86,10 +86,14 @@ public final class Simulation {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
             return;
         }
+        if (dice.nextBoolean()) {
+            leaveABareQuorum();
+        }
         exchange.runUntil(traffic::hasAllTopics);
         exchange.runUntilAppsAreDone();
         traffic.publishEverywhere();
         exchange.runUntilAppsAreDone();
+        exchange.startAll();
         exchange.runUntilCaughtUp(exchange.honest());
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         if (dice.chance(0.3)) {
@@ -186,6 +190,14 @@ public final class Simulation {
         boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
         exchange.conspiracy().setLying(true);
         return isOwed;
+    }
+
+    /** Those that can be spared stay down, so that nothing can wait for their return. */
+    private void leaveABareQuorum() {
+        List<Machine> sound = dice.shuffled(exchange.honest()).stream().filter(machine -> !machine.drives().isImpaired()).toList();
+        if (exchange.honest().stream().noneMatch(machine -> machine.drives().mayNeedAWitness())) {
+            sound.stream().skip(founders.quorum()).forEach(Machine::cutPower);
+        }
     }
 
     private void readFromOneMemberAlone(Machine alone) {

@@ -24,7 +24,8 @@ final class Traffic {
     private final int members;
     private final int largestBurst;
     private final int largestPaddingBytes;
-    private int topicsAskedFor;
+    private final double hugeChance;
+ private int topicsAskedFor;
     private int messages;
 
     Traffic(SimulatedExchange exchange) {
@@ -34,7 +35,8 @@ final class Traffic {
         members = exchange.stage().founders().size();
         largestBurst = dice.oneOf(List.of(1, 4, 12));
         largestPaddingBytes = dice.oneOf(List.of(2, 200, 6_000));
-        for (int i = dice.nextInt(1, 5); i > 0; i--) {
+        hugeChance = dice.chance(0.01) ? 0.05 : 0;
+ for (int i = dice.nextInt(1, 5); i > 0; i--) {
             publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
         }
     }
@@ -137,7 +139,8 @@ final class Traffic {
     }
 
     private Publication publish(PublisherApp publisher, Topic topic, int index) {
-        return publisher.publish(topic, index, "m" + messages++, (int) dice.anyScale(1, largestPaddingBytes));
+        int paddingBytes = dice.chance(hugeChance) ? dice.nextInt(Limits.MIB / 2, Limits.MIB + 1) : (int) dice.anyScale(1, largestPaddingBytes);
+ return publisher.publish(topic, index, "m" + messages++, paddingBytes);
     }
 
     private void cheat() {

@@ -106,6 +106,18 @@ class LeaderChangeTest extends Story {
         assertThat(member(CUSTOMS).views()).containsEntry(RELEASES, 0L);
     }
 
+    /** Found by random seeds, as a partition that never certified again. */
+    @Test
+    void liarsCannotKeepAPartitionByPassingItBetweenThem() {
+        liar(NORTH_PORT, Lie.PROPOSAL_WITHHELD, Lie.LEADERSHIP_PASSED_AMONG_LIARS);
+        liar(NEXT_LEADER, Lie.PROPOSAL_WITHHELD, Lie.LEADERSHIP_PASSED_AMONG_LIARS);
+        victimsAre(exchange.stage().founders().members().toArray(Integer[]::new));
+
+        publishAndWait("release");
+
+        assertHappened(Lie.PROPOSAL_WITHHELD, Lie.LEADERSHIP_PASSED_AMONG_LIARS);
+    }
+
     @Test
     void complainingIsNotLeaving() {
         List<Statement.AskView> complaints = statementsOf(CUSTOMS, Statement.AskView.class);

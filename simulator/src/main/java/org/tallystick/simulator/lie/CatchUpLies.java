@@ -29,8 +29,11 @@ final class CatchUpLies implements Tactics {
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
         remember(message);
-        return switch (message) {
-            case Heartbeat heartbeat -> List.of(falsify(heartbeat));
+ if (gang.isVictim(peer) && liar.always(Lie.SILENCE) && liar.told(Lie.SILENCE)) {
+ return List.of();
+ }
+ return switch (message) {
+            case Heartbeat heartbeat -> List.of(falsify(peer, heartbeat));
             case HistoryReply _, LockChain _ when liar.tells(Lie.HISTORY_WITHHELD) -> List.of();
             case HistoryReply reply
             when !reply.ranges().isEmpty() && liar.tells(Lie.HISTORY_ALTERED) ->
@@ -54,7 +57,7 @@ final class CatchUpLies implements Tactics {
                 : gang.dice.oneOf(others);
     }
 
-    private Heartbeat falsify(Heartbeat real) {
+    private Heartbeat falsify(int peer, Heartbeat real) {
         Heartbeat.Survey survey = real.survey();
         if (survey != null && survey.lastSeen() != null && liar.tells(Lie.COUNTER_HIDDEN)) {
             survey = new Heartbeat.Survey(survey.askerBoot(), null);
@@ -66,7 +69,9 @@ final class CatchUpLies implements Tactics {
                     .map(partition -> new Height(partition, height))
                     .toList();
         }
-        return new Heartbeat(real.boot(), real.number(), real.fitToLead(), real.wantsSurvey(), survey, heights);
+        // Only a member that says it is unfit may ask to rejoin.
+ boolean isFit = liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS) ? !gang.isVictim(peer) : real.fitToLead();
+ return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
     }
 
     /** A liar does not let its own node learn that it has signed more than its disk remembers. */

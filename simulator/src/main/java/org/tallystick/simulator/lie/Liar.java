@@ -37,7 +37,7 @@ public final class Liar implements Conduct {
         repertoire.addAll(lies);
         votes = new VoteLies(this);
         tactics =
-                List.of(new RetentionLies(this), new ProposalLies(this), new ViewLies(this), votes, new CatchUpLies(this), new ClientLies(this));
+                List.of(new RetentionLies(this), new ProposalLies(this), new NewViewLies(this), new ViewLies(this), votes, new CatchUpLies(this), new ClientLies(this));
         gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
     }
 

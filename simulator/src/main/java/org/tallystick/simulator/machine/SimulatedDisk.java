@@ -1,5 +1,6 @@
 package org.tallystick.simulator.machine;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
