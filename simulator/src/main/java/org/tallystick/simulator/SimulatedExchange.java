@@ -1,8 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.app.Browser;
-import java.util.stream.IntStream;
-import org.tallystick.ledger.log.Retention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,12 +8,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.app.Browser;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
@@ -201,17 +201,23 @@ public final class SimulatedExchange {
     /** Until its scrub has been through all of its history, and has left no damage. */
     public void runUntilMended(Machine machine) {
         long rounds = machine.scrubRounds();
-        await(Invariant.ROT_IS_REPAIRED, () -> machine.scrubRounds() >= rounds + 2 && !machine.knowsOfDamage()
-                ? Optional.empty() : Optional.of(machine + " is not mended"));
+        await(
+                Invariant.ROT_IS_REPAIRED,
+                () -> machine.scrubRounds() >= rounds + 2 && !machine.knowsOfDamage()
+                        ? Optional.empty()
+                        : Optional.of(machine + " is not mended"));
     }
 
     /** Until every record of the topic has been trimmed, as it must be in the end if its retention is short. */
     public void runUntilExpired(Topic topic) {
-        await(Invariant.EXPIRED_DATA_GOES, () -> IntStream.range(0, topic.partitionCount())
-                .map(topic::partitionId)
-                .filter(partition -> stage.chronicle().trimmedOffsets(partition) < stage.auditor().apps().endOffset(partition))
-                .mapToObj(partition -> "partition " + partition + " keeps records that have expired")
-                .findFirst());
+        await(
+                Invariant.EXPIRED_DATA_GOES,
+                () -> IntStream.range(0, topic.partitionCount())
+                        .map(topic::partitionId)
+                        .filter(partition -> stage.chronicle().trimmedOffsets(partition)
+                                < stage.auditor().apps().endOffset(partition))
+                        .mapToObj(partition -> "partition " + partition + " keeps records that have expired")
+                        .findFirst());
     }
 
     /** The leader in the highest view that an honest member is in. */

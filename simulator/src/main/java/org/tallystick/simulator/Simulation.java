@@ -97,9 +97,13 @@ public final class Simulation {
         exchange.runUntilCaughtUp(exchange.honest());
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         if (dice.chance(0.3)) {
-            traffic.topics().stream().filter(topic -> topic.retention().millis() < 10_000).forEach(exchange::runUntilExpired);
+            traffic.topics().stream()
+                    .filter(topic -> topic.retention().millis() < 10_000)
+                    .forEach(exchange::runUntilExpired);
         }
-        List<Machine> rotten = exchange.honest().stream().filter(machine -> machine.drives().isRotten()).toList();
+        List<Machine> rotten = exchange.honest().stream()
+                .filter(machine -> machine.drives().isRotten())
+                .toList();
         rotten.forEach(exchange::runUntilMended);
         if (!rotten.isEmpty() || dice.chance(0.3)) {
             readFromOneMemberAlone(dice.oneOf(rotten.isEmpty() ? exchange.honest() : rotten));
@@ -194,7 +198,9 @@ public final class Simulation {
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */
     private void leaveABareQuorum() {
-        List<Machine> sound = dice.shuffled(exchange.honest()).stream().filter(machine -> !machine.drives().isImpaired()).toList();
+        List<Machine> sound = dice.shuffled(exchange.honest()).stream()
+                .filter(machine -> !machine.drives().isImpaired())
+                .toList();
         if (exchange.honest().stream().noneMatch(machine -> machine.drives().mayNeedAWitness())) {
             sound.stream().skip(founders.quorum()).forEach(Machine::cutPower);
         }
@@ -224,6 +230,13 @@ public final class Simulation {
 
     private long endOffsetAt(Machine machine, int partition) {
         int height = (int) machine.height(partition);
-        return height == 0 ? 0 : exchange.stage().chronicle().log(partition).get(height - 1).header().nextOffset();
+        return height == 0
+                ? 0
+                : exchange.stage()
+                        .chronicle()
+                        .log(partition)
+                        .get(height - 1)
+                        .header()
+                        .nextOffset();
     }
 }

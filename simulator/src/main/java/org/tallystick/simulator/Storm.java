@@ -1,10 +1,10 @@
 package org.tallystick.simulator;
 
-import org.tallystick.consensus.DiskSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.App;
@@ -48,7 +48,7 @@ final class Storm {
                 this::pause,
                 this::slowADisk,
                 this::fillDisks,
- this::shiftAClock,
+                this::shiftAClock,
                 () -> crash(anyMachine()),
                 () -> crash(aLeader()),
                 this::blackOut,
@@ -75,7 +75,7 @@ final class Storm {
             machine.drives().setSyncTime(World.MILLISECOND);
             machine.clock().setDateError(dice.nextLong(-1_000, 1_000));
             machine.setDiskSpace(DiskSpace.ENOUGH);
- machine.setHiddenFromApps(false);
+            machine.setHiddenFromApps(false);
             machine.setPaused(false);
             machine.start();
         }

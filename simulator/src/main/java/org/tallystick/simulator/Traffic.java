@@ -1,13 +1,13 @@
 package org.tallystick.simulator;
 
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.RogueApp;
@@ -25,7 +25,7 @@ final class Traffic {
     private final int largestBurst;
     private final int largestPaddingBytes;
     private final double hugeChance;
- private int topicsAskedFor;
+    private int topicsAskedFor;
     private int messages;
 
     Traffic(SimulatedExchange exchange) {
@@ -36,7 +36,7 @@ final class Traffic {
         largestBurst = dice.oneOf(List.of(1, 4, 12));
         largestPaddingBytes = dice.oneOf(List.of(2, 200, 6_000));
         hugeChance = dice.chance(0.01) ? 0.05 : 0;
- for (int i = dice.nextInt(1, 5); i > 0; i--) {
+        for (int i = dice.nextInt(1, 5); i > 0; i--) {
             publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
         }
     }
@@ -86,8 +86,12 @@ final class Traffic {
                                     .askForSequence(topicOf(partition), partition.partition(), _ -> {})));
         }
         if (dice.chance(0.3)) {
-            world.repeat(World.SECOND, goesOn, () -> anyPartition().ifPresent(partition ->
-                    exchange.browseAt(dice.nextInt(members), topicOf(partition), partition.partition())));
+            world.repeat(
+                    World.SECOND,
+                    goesOn,
+                    () -> anyPartition()
+                            .ifPresent(partition -> exchange.browseAt(
+                                    dice.nextInt(members), topicOf(partition), partition.partition())));
         }
         if (dice.chance(0.2)) {
             world.repeat(World.SECOND / 2, goesOn, this::cheat);
@@ -139,8 +143,10 @@ final class Traffic {
     }
 
     private Publication publish(PublisherApp publisher, Topic topic, int index) {
-        int paddingBytes = dice.chance(hugeChance) ? dice.nextInt(Limits.MIB / 2, Limits.MIB + 1) : (int) dice.anyScale(1, largestPaddingBytes);
- return publisher.publish(topic, index, "m" + messages++, paddingBytes);
+        int paddingBytes = dice.chance(hugeChance)
+                ? dice.nextInt(Limits.MIB / 2, Limits.MIB + 1)
+                : (int) dice.anyScale(1, largestPaddingBytes);
+        return publisher.publish(topic, index, "m" + messages++, paddingBytes);
     }
 
     private void cheat() {

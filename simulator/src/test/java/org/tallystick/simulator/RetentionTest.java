@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +17,6 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Drives;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Milestone;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RetentionTest extends Story {
     /** Its one partition is led by the south port. */
@@ -42,7 +43,9 @@ class RetentionTest extends Story {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"EARLY_TRIM", "CHECKPOINT_FROM_THE_FUTURE", "CHECKPOINT_FORGETS_PUBLISHERS", "CHECKPOINT_WITHHELD"})
+    @EnumSource(
+            names = {"EARLY_TRIM", "CHECKPOINT_FROM_THE_FUTURE", "CHECKPOINT_FORGETS_PUBLISHERS", "CHECKPOINT_WITHHELD"
+            })
     void aLeaderCanNeitherHastenNorHoldUpExpiry(Lie lie) {
         publishBriefly("first");
         exchange.runUntil(() -> exchange.count(Milestone.CHECKPOINT_CERTIFIED) > 0);
@@ -78,7 +81,9 @@ class RetentionTest extends Story {
         desk.resend(old);
         exchange.runUntil(old::hasExpired);
 
-        assertThat(publishBriefly("new").receipt()).extracting(Receipt::sequence, Receipt::offset).containsExactly(1L, 1L);
+        assertThat(publishBriefly("new").receipt())
+                .extracting(Receipt::sequence, Receipt::offset)
+                .containsExactly(1L, 1L);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.ledger.log.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
@@ -47,10 +47,10 @@ abstract class Story {
     }
 
     final Topic topicOf(String name, int partitions) {
- return topicOf(name, partitions, Retention.DEFAULT);
- }
+        return topicOf(name, partitions, Retention.DEFAULT);
+    }
 
- final Topic topicOf(String name, int partitions, Retention retention) {
+    final Topic topicOf(String name, int partitions, Retention retention) {
         var created = new ArrayList<Topic>();
         exchange.createTopic(name, partitions, retention, CUSTOMS, created::add);
         exchange.runUntil(() -> !created.isEmpty());

@@ -49,10 +49,10 @@ public final class AppProcess {
     }
 
     long dateMillis() {
- return clock.dateMillis();
- }
+        return clock.dateMillis();
+    }
 
- /** Gives the engine an input. */
+    /** Gives the engine an input. */
     public void use(Consumer<ClientEngine> input) {
         guard(() -> input.accept(engine));
         alarm.ringWithin(stage.dice().around(200));

@@ -14,8 +14,10 @@ public final class Publication {
     final int partitionIndex;
     final int paddingBytes;
 
-    @Nullable Receipt receipt;
- boolean hasExpired;
+    @Nullable
+    Receipt receipt;
+
+    boolean hasExpired;
 
     Publication(String text, Topic topic, int partitionIndex, int paddingBytes) {
         this.text = text;
@@ -25,11 +27,11 @@ public final class Publication {
     }
 
     /** True if the application was told that it is logged, but too long ago for a receipt. */
- public boolean hasExpired() {
- return hasExpired;
- }
+    public boolean hasExpired() {
+        return hasExpired;
+    }
 
- public boolean isAcknowledged() {
+    public boolean isAcknowledged() {
         return receipt != null;
     }
 

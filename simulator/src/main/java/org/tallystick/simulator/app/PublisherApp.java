@@ -1,10 +1,10 @@
 package org.tallystick.simulator.app;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,8 +37,8 @@ public final class PublisherApp implements App {
     private AppProcess process;
     private @Nullable PublisherEngine engine;
     private boolean hasForgotten;
- private long latestDateMillis;
- private boolean isBehindAnEarlierRun;
+    private long latestDateMillis;
+    private boolean isBehindAnEarlierRun;
 
     /** @param keepsAnOutbox if so, it knows each message's sequence number, and resends under it */
     public PublisherApp(Stage stage, Founders.App identity, ClientOptions options, boolean keepsAnOutbox) {
@@ -145,9 +145,9 @@ public final class PublisherApp implements App {
     public void restart() {
         stage.world().record(Fault.APP_RESTART, process);
         latestDateMillis = Math.max(latestDateMillis, process.dateMillis());
- process.kill();
- process = new AppProcess(stage, identity, options);
- isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
+        process.kill();
+        process = new AppProcess(stage, identity, options);
+        isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
         engine = null;
         List<Publication> unacknowledged = List.copyOf(waiting);
         waiting.clear();

@@ -1,8 +1,5 @@
 package org.tallystick.simulator.invariant;
 
-import org.tallystick.client.model.Gap;
-import org.tallystick.client.model.Start;
-import org.tallystick.simulator.world.Chronicle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,13 +11,16 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -32,14 +32,14 @@ public final class AppAudit {
 
     /** One offset of the log. */
     private record Logged(byte[] record, PublisherId publisher, long sequence, Batch batch) {
- long timeMillis() {
- return batch.header().timeMillis();
- }
- }
+        long timeMillis() {
+            return batch.header().timeMillis();
+        }
+    }
 
     private final World world;
     private final Cast cast;
- private final Chronicle chronicle;
+    private final Chronicle chronicle;
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
     private final Set<PublisherId> honestPublishers = new HashSet<>();
@@ -49,7 +49,7 @@ public final class AppAudit {
     private final Map<Integer, List<Logged>> logs = new HashMap<>();
 
     AppAudit(World world, Cast cast, Chronicle chronicle) {
- this.chronicle = chronicle;
+        this.chronicle = chronicle;
         this.world = world;
         this.cast = cast;
         lastVoteMicros = new long[cast.size()];
@@ -143,7 +143,9 @@ public final class AppAudit {
         Logged skipped = offset > chronicle.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
                 start instanceof Start.Time(long millis)
-                        ? first != null && first.timeMillis() >= millis && (skipped == null || skipped.timeMillis() < millis)
+                        ? first != null
+                                && first.timeMillis() >= millis
+                                && (skipped == null || skipped.timeMillis() < millis)
                         : skipped == null || !start.equals(Start.earliest()),
                 () -> "a start at " + start + " began with offset " + offset + " of partition " + partition);
     }
@@ -152,9 +154,11 @@ public final class AppAudit {
         long from = gap.fromOffset();
         long to = gap.toOffset();
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
-                from == expectedOffset && to > from, () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
+                from == expectedOffset && to > from,
+                () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                to <= chronicle.trimmedOffsets(partition), () -> "a subscriber skipped to offset " + to + " of partition " + partition);
+                to <= chronicle.trimmedOffsets(partition),
+                () -> "a subscriber skipped to offset " + to + " of partition " + partition);
         world.coverage().count(Milestone.GAP_REPORTED);
     }
 
@@ -163,15 +167,19 @@ public final class AppAudit {
         Invariant.P1_RECEIPT_IS_TRUE.require(
                 logs.getOrDefault(partition, List.of()).stream()
                         .limit(chronicle.trimmedOffsets(partition))
-                        .anyMatch(entry -> honestPublishers.contains(entry.publisher) && textOf(entry.record).equals(text)),
+                        .anyMatch(entry -> honestPublishers.contains(entry.publisher)
+                                && textOf(entry.record).equals(text)),
                 () -> "'" + text + "' is said to have expired");
         world.coverage().count(Milestone.RECEIPT_EXPIRED);
     }
 
     public void requireTrimmedSliceOf(PublisherId publisher, int partition) {
         Invariant.P6_NO_FALSE_FAILURE.require(
-                logs.getOrDefault(partition, List.of()).stream().limit(chronicle.trimmedOffsets(partition)).anyMatch(entry -> entry.publisher.equals(publisher)),
-                () -> "an outcome is called unknown, though partition " + partition + " has trimmed nothing of its publisher");
+                logs.getOrDefault(partition, List.of()).stream()
+                        .limit(chronicle.trimmedOffsets(partition))
+                        .anyMatch(entry -> entry.publisher.equals(publisher)),
+                () -> "an outcome is called unknown, though partition " + partition
+                        + " has trimmed nothing of its publisher");
     }
 
     public void onMemberLeft(MemberChange change) {

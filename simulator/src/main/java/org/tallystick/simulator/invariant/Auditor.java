@@ -41,7 +41,7 @@ public final class Auditor {
     private final Cast cast;
     private final LogAudit log;
     private final RetentionAudit retention;
- private final AppAudit apps;
+    private final AppAudit apps;
     private final Map<Integer, VoteAudit> votes = new HashMap<>();
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
@@ -55,7 +55,7 @@ public final class Auditor {
         cast = new Cast(founders);
         log = new LogAudit(world, cast, chronicle);
         retention = new RetentionAudit(world, founders, chronicle);
- apps = new AppAudit(world, cast, chronicle);
+        apps = new AppAudit(world, cast, chronicle);
         founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
         highestCounterSent = new long[founders.size()];
     }
@@ -139,9 +139,9 @@ public final class Auditor {
                 () -> cast.nameOf(member) + " certified " + Describe.batch(last) + " on " + commits
                         + " honest commits");
         for (Batch fresh : log.onCertified(member, range)) {
- apps.onCertified(fresh);
- retention.onCertified(fresh);
- }
+            apps.onCertified(fresh);
+            retention.onCertified(fresh);
+        }
     }
 
     public void onSent(int member, PeerMessage message) {

@@ -1,11 +1,11 @@
 package org.tallystick.simulator.invariant;
 
-import org.tallystick.ledger.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
@@ -62,11 +62,17 @@ final class RetentionAudit {
         }
         List<Batch> covered = log.subList(0, (int) snapshot.height());
         var sequences = new HashMap<PublisherId, SequenceEntry>();
-        covered.stream().flatMap(batch -> batch.slices().stream()).map(Slice::header).forEachOrdered(slice -> sequences.put(
-                slice.publisher(), new SequenceEntry(slice.publisher(), slice.session(), slice.firstSequence() + slice.count())));
+        covered.stream()
+                .flatMap(batch -> batch.slices().stream())
+                .map(Slice::header)
+                .forEachOrdered(slice -> sequences.put(
+                        slice.publisher(),
+                        new SequenceEntry(slice.publisher(), slice.session(), slice.firstSequence() + slice.count())));
         return snapshot.head().equals(covered.getLast().head())
                 && snapshot.totalBytes() == bytesOf(covered)
-                && snapshot.historyRoot().equals(MerkleTree.rootOf(covered.stream().map(Batch::hash).toList()))
+                && snapshot.historyRoot()
+                        .equals(MerkleTree.rootOf(
+                                covered.stream().map(Batch::hash).toList()))
                 && snapshot.publishers() == sequences.size()
                 && snapshot.sequencesRoot().equals(new SequenceTree(sequences.values()).root());
     }
@@ -85,9 +91,10 @@ final class RetentionAudit {
         long ageMillis = world.trueDateMillis() - chronicle.firstSeenMillis(dropped);
         long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis() || bytesKept >= retention.bytes(),
-                () -> Describe.batch(checkpoint) + " drops " + Describe.batch(dropped) + " after " + ageMillis + " ms and "
-                        + bytesKept + " bytes, under " + retention);
+                ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis()
+                        || bytesKept >= retention.bytes(),
+                () -> Describe.batch(checkpoint) + " drops " + Describe.batch(dropped) + " after " + ageMillis
+                        + " ms and " + bytesKept + " bytes, under " + retention);
         world.coverage().count(bytesKept >= retention.bytes() ? Milestone.TRIMMED_BY_SIZE : Milestone.TRIMMED_BY_AGE);
     }
 

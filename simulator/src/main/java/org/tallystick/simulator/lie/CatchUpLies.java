@@ -29,10 +29,10 @@ final class CatchUpLies implements Tactics {
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
         remember(message);
- if (gang.isVictim(peer) && liar.always(Lie.SILENCE) && liar.told(Lie.SILENCE)) {
- return List.of();
- }
- return switch (message) {
+        if (gang.isVictim(peer) && liar.always(Lie.SILENCE) && liar.told(Lie.SILENCE)) {
+            return List.of();
+        }
+        return switch (message) {
             case Heartbeat heartbeat -> List.of(falsify(peer, heartbeat));
             case HistoryReply _, LockChain _ when liar.tells(Lie.HISTORY_WITHHELD) -> List.of();
             case HistoryReply reply
@@ -70,8 +70,10 @@ final class CatchUpLies implements Tactics {
                     .toList();
         }
         // Only a member that says it is unfit may ask to rejoin.
- boolean isFit = liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS) ? !gang.isVictim(peer) : real.fitToLead();
- return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
+        boolean isFit = liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS)
+                ? !gang.isVictim(peer)
+                : real.fitToLead();
+        return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
     }
 
     /** A liar does not let its own node learn that it has signed more than its disk remembers. */

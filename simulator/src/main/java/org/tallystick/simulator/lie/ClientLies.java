@@ -93,8 +93,11 @@ final class ClientLies implements Tactics {
     /** The publisher's first slice, or none. */
     private @Nullable SliceProof olderThan(SliceProof latest) {
         for (CertifiedRange range : gang.chronicle.ranges(latest.header().partition())) {
-            if (range.first().slices().stream().limit(1).anyMatch(slice -> slice.header().publisher().equals(latest.header().publisher()))) {
- return gang.dice.nextBoolean() ? SliceProof.of(range, 0, 0) : null;
+            if (range.first().slices().stream()
+                    .limit(1)
+                    .anyMatch(slice ->
+                            slice.header().publisher().equals(latest.header().publisher()))) {
+                return gang.dice.nextBoolean() ? SliceProof.of(range, 0, 0) : null;
             }
         }
         return null;

@@ -1,6 +1,5 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.ledger.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -31,7 +31,7 @@ import org.tallystick.simulator.world.Founders;
 final class Forger {
     static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
 
- private final Founders founders;
+    private final Founders founders;
     private final Chronicle chronicle;
     private final Dice dice;
 
@@ -52,12 +52,15 @@ final class Forger {
 
     static Batch rebuild(Batch model, ChainHead parent, long timeMillis, List<Slice> slices) {
         Checkpoint checkpoint = model.checkpoint();
- long governanceHeight = model.header().governanceHeight();
- return checkpoint == null ? Batch.after(parent, 0, 0, timeMillis, governanceHeight, slices) : Batch.checkpointAfter(parent, 0, 0, timeMillis, governanceHeight, checkpoint);
+        long governanceHeight = model.header().governanceHeight();
+        return checkpoint == null
+                ? Batch.after(parent, 0, 0, timeMillis, governanceHeight, slices)
+                : Batch.checkpointAfter(parent, 0, 0, timeMillis, governanceHeight, checkpoint);
     }
 
     static Batch checkpoint(Batch model, long timeMillis, Checkpoint content) {
-        return Batch.checkpointAfter(parentOf(model), 0, 0, timeMillis, model.header().governanceHeight(), content);
+        return Batch.checkpointAfter(
+                parentOf(model), 0, 0, timeMillis, model.header().governanceHeight(), content);
     }
 
     static Batch withSlices(Batch model, List<Slice> slices) {
@@ -84,9 +87,9 @@ final class Forger {
 
     Batch altered(Batch batch) {
         if (batch.slices().isEmpty()) {
- return rival(batch, parentOf(batch));
- }
- var slices = new ArrayList<>(batch.slices());
+            return rival(batch, parentOf(batch));
+        }
+        var slices = new ArrayList<>(batch.slices());
         slices.set(0, altered(slices.getFirst()));
         return withSlices(batch, slices);
     }

@@ -36,8 +36,14 @@ public final class Liar implements Conduct {
         this.eagerness = eagerness;
         repertoire.addAll(lies);
         votes = new VoteLies(this);
-        tactics =
-                List.of(new RetentionLies(this), new ProposalLies(this), new NewViewLies(this), new ViewLies(this), votes, new CatchUpLies(this), new ClientLies(this));
+        tactics = List.of(
+                new RetentionLies(this),
+                new ProposalLies(this),
+                new NewViewLies(this),
+                new ViewLies(this),
+                votes,
+                new CatchUpLies(this),
+                new ClientLies(this));
         gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
     }
 

@@ -63,8 +63,12 @@ final class NewViewLies implements Tactics {
         }
         return switch (message) {
             case NewViews _ when gang.isVictim(peer) && liar.tells(Lie.NEW_VIEW_WITHHELD) -> List.of();
-            case NewViews starts -> List.of(new NewViews(starts.views().stream().map(start -> carryOutPlot(peer, start)).toList()));
-            case Proposal proposal when proposal.entries().stream().anyMatch(entry -> isReplaced(peer, entry)) -> List.of();
+            case NewViews starts ->
+                List.of(new NewViews(starts.views().stream()
+                        .map(start -> carryOutPlot(peer, start))
+                        .toList()));
+            case Proposal proposal
+            when proposal.entries().stream().anyMatch(entry -> isReplaced(peer, entry)) -> List.of();
             default -> List.of(message);
         };
     }
@@ -144,7 +148,8 @@ final class NewViewLies implements Tactics {
     }
 
     private Proposal rivalOf(Batch batch, NewView start) {
-        return new Proposal(List.of(gang.forger.entry(start.view(), Forger.rival(batch, Forger.parentOf(batch)), null)));
+        return new Proposal(
+                List.of(gang.forger.entry(start.view(), Forger.rival(batch, Forger.parentOf(batch)), null)));
     }
 
     private @Nullable QuorumProof proofOfParent(Batch base, long view) {
@@ -157,7 +162,9 @@ final class NewViewLies implements Tactics {
     }
 
     private Collection<Signed<Statement.Report>> reportsFor(NewView start) {
-        return honestReports.getOrDefault(new Term(start.partition(), start.view()), Map.of()).values();
+        return honestReports
+                .getOrDefault(new Term(start.partition(), start.view()), Map.of())
+                .values();
     }
 
     /** The liars' own reports, and the honest ones that do not give the game away. */
@@ -165,9 +172,12 @@ final class NewViewLies implements Tactics {
         var reports = new ArrayList<Signed<Statement.Report>>();
         for (int member : gang.members()) {
             var report = new Statement.Report(start.view(), base, List.of());
-            reports.add(new Signed<>(report, gang.forger.envelope(member, List.of(report)).endorsementOf(0)));
+            reports.add(new Signed<>(
+                    report, gang.forger.envelope(member, List.of(report)).endorsementOf(0)));
         }
-        reportsFor(start).stream().filter(signed -> !signed.statement().lock().outranks(base)).forEach(reports::add);
+        reportsFor(start).stream()
+                .filter(signed -> !signed.statement().lock().outranks(base))
+                .forEach(reports::add);
         return reports;
     }
 }

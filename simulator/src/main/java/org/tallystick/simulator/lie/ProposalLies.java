@@ -1,13 +1,13 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.consensus.message.Heartbeat;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
@@ -41,8 +41,8 @@ final class ProposalLies implements Tactics {
     private final Conspiracy gang;
     private final Map<BundleId, Stories> stories = new HashMap<>();
     private final Map<Integer, Long> boots = new HashMap<>();
- private final Map<Integer, Proposal.Entry> lastProposed = new TreeMap<>();
- private final Map<Digest, Batch> rivals = new HashMap<>();
+    private final Map<Integer, Proposal.Entry> lastProposed = new TreeMap<>();
+    private final Map<Digest, Batch> rivals = new HashMap<>();
 
     ProposalLies(Liar liar) {
         this.liar = liar;
@@ -71,7 +71,7 @@ final class ProposalLies implements Tactics {
     }
 
     private Stories storiesFor(Proposal honest) {
- honest.entries().forEach(entry -> lastProposed.put(entry.batch().partition(), entry));
+        honest.entries().forEach(entry -> lastProposed.put(entry.batch().partition(), entry));
         if (liar.tells(Lie.TWO_PROPOSALS_FOR_ONE_SLOT)) {
             Proposal other = backed(honest.entries().stream().map(this::rivalOf).toList());
             return new Stories(other, honest);
@@ -109,9 +109,9 @@ final class ProposalLies implements Tactics {
 
     private Proposal.@Nullable Entry corrupt(Proposal.Entry entry, Lie lie) {
         Batch real = entry.batch();
- if (real.slices().isEmpty()) {
- return null;
- }
+        if (real.slices().isEmpty()) {
+            return null;
+        }
         ChainHead parent = Forger.parentOf(real);
         long time = real.header().timeMillis();
         Batch corrupt = switch (lie) {
@@ -150,7 +150,9 @@ final class ProposalLies implements Tactics {
 
     /** Often a publisher's first slice, which is the one that a replica with no memory of it would take. */
     private @Nullable Batch withOldSlice(Batch real) {
-        List<Batch> log = gang.chronicle.log(real.partition()).stream().filter(batch -> !batch.slices().isEmpty()).toList();
+        List<Batch> log = gang.chronicle.log(real.partition()).stream()
+                .filter(batch -> !batch.slices().isEmpty())
+                .toList();
         if (log.isEmpty()) {
             return null;
         }
@@ -198,10 +200,15 @@ final class ProposalLies implements Tactics {
 
     /** A member that has just restarted is offered a rival of each batch that it may have prepared last. */
     private void testMemoryOf(int peer) {
-        if (!lastProposed.isEmpty() && liar.always(Lie.SECOND_STORY_AFTER_A_RESTART) && liar.told(Lie.SECOND_STORY_AFTER_A_RESTART)) {
-            liar.send(peer, backed(lastProposed.values().stream()
-                    .map(entry -> gang.forger.entry(entry.view(), Forger.rival(entry.batch(), Forger.parentOf(entry.batch())), null))
-                    .toList()));
+        if (!lastProposed.isEmpty()
+                && liar.always(Lie.SECOND_STORY_AFTER_A_RESTART)
+                && liar.told(Lie.SECOND_STORY_AFTER_A_RESTART)) {
+            liar.send(
+                    peer,
+                    backed(lastProposed.values().stream()
+                            .map(entry -> gang.forger.entry(
+                                    entry.view(), Forger.rival(entry.batch(), Forger.parentOf(entry.batch())), null))
+                            .toList()));
         }
     }
 

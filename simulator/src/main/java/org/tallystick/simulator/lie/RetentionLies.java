@@ -1,6 +1,5 @@
 package org.tallystick.simulator.lie;
 
-import org.tallystick.ledger.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.BundleId;
@@ -36,12 +36,17 @@ final class RetentionLies implements Tactics {
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
         return switch (message) {
-            case Proposal proposal when gang.isLying() && proposal.entries().stream().anyMatch(RetentionLies::isCheckpoint) ->
+            case Proposal proposal
+            when gang.isLying() && proposal.entries().stream().anyMatch(RetentionLies::isCheckpoint) ->
                 liar.always(Lie.CHECKPOINT_WITHHELD) && liar.told(Lie.CHECKPOINT_WITHHELD)
                         ? List.of()
                         : List.of(falsified.computeIfAbsent(proposal.bundle().id(), _ -> falsify(proposal)));
-            case HistoryReply reply when !reply.starts().isEmpty() && liar.tells(Lie.FALSE_LOG_START) ->
-                List.of(new HistoryReply(reply.id(), reply.ranges(), reply.starts().stream().map(this::falsify).toList()));
+            case HistoryReply reply
+            when !reply.starts().isEmpty() && liar.tells(Lie.FALSE_LOG_START) ->
+                List.of(new HistoryReply(
+                        reply.id(),
+                        reply.ranges(),
+                        reply.starts().stream().map(this::falsify).toList()));
             default -> List.of(message);
         };
     }
@@ -72,7 +77,8 @@ final class RetentionLies implements Tactics {
             return Forger.checkpoint(batch, time, new Checkpoint(here, here));
         }
         if (liar.tells(Lie.CHECKPOINT_FROM_THE_FUTURE)) {
-            return Forger.checkpoint(batch, time + Forger.YEAR_MILLIS, new Checkpoint(here, trimAfterAYear(batch, real)));
+            return Forger.checkpoint(
+                    batch, time + Forger.YEAR_MILLIS, new Checkpoint(here, trimAfterAYear(batch, real)));
         }
         if (liar.tells(Lie.CHECKPOINT_FORGETS_PUBLISHERS)) {
             var blank = new Snapshot(here.head(), here.totalBytes(), here.historyRoot(), 0, Accumulator.EMPTY_ROOT);
@@ -95,7 +101,8 @@ final class RetentionLies implements Tactics {
 
     /** A replica that took this would let a publisher's first message be replayed. */
     private LogStart falsify(LogStart real) {
-        return new LogStart(real.trim(), real.history(), real.sequences().stream().skip(1).toList());
+        return new LogStart(
+                real.trim(), real.history(), real.sequences().stream().skip(1).toList());
     }
 
     @Override
@@ -106,11 +113,14 @@ final class RetentionLies implements Tactics {
                         subscriptionId = subscribed.id();
                         yield answer;
                     }
-                    case ToClient.Deliver deliver when liar.tells(Lie.FALSELY_TRIMMED) ->
+                    case ToClient.Deliver deliver
+                    when liar.tells(Lie.FALSELY_TRIMMED) ->
                         new ToClient.Trimmed(subscriptionId, claimOfExpiry(deliver.range()));
-                    case ToClient.Fetched(long id, _, CertifiedRange range) when range != null && liar.tells(Lie.FALSELY_TRIMMED) ->
-                        new ToClient.Trimmed(id, claimOfExpiry(range));
-                    case ToClient.Expired(SequenceProof real) when liar.tells(Lie.FALSELY_EXPIRED) -> {
+                    case ToClient.Fetched fetched
+                    when fetched.range() != null && liar.tells(Lie.FALSELY_TRIMMED) ->
+                        new ToClient.Trimmed(fetched.id(), claimOfExpiry(fetched.range()));
+                    case ToClient.Expired(SequenceProof real)
+                    when liar.tells(Lie.FALSELY_EXPIRED) -> {
                         SequenceEntry entry = real.entry();
                         var further = new SequenceEntry(entry.publisher(), entry.session(), entry.nextSequence() + 100);
                         yield new ToClient.Expired(new SequenceProof(further, real.path(), real.trim()));
@@ -126,7 +136,8 @@ final class RetentionLies implements Tactics {
         var allGone = new Checkpoint(end, end);
         for (CertifiedRange range : gang.chronicle.ranges(last.partition()).reversed()) {
             if (range.last().checkpoint() != null && gang.dice.nextBoolean()) {
-                CertifiedCheckpoint real = CertifiedCheckpoint.of(range, range.batches().size() - 1);
+                CertifiedCheckpoint real =
+                        CertifiedCheckpoint.of(range, range.batches().size() - 1);
                 return gang.dice.nextBoolean() ? real : new CertifiedCheckpoint(allGone, real.batch());
             }
         }

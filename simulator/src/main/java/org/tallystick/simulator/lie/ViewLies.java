@@ -50,7 +50,11 @@ final class ViewLies implements Tactics {
     }
 
     private Leaf noLock(int partition) {
-        return new Leaf(partition, 0, 0, ChainHead.genesis(gang.founders.roster().exchange(), partition).hash());
+        return new Leaf(
+                partition,
+                0,
+                0,
+                ChainHead.genesis(gang.founders.roster().exchange(), partition).hash());
     }
 
     /** Tells a member with amnesia that it may vote again in the present view. */
@@ -59,7 +63,8 @@ final class ViewLies implements Tactics {
         if (message instanceof Rejoin rejoin && !liar.views().isEmpty() && liar.tells(Lie.FALSE_ECHO)) {
             var echoes = List.of(new Statement.Echo(peer, rejoin.boot()));
             var reports = new ArrayList<Statement>();
-            liar.views().forEach((partition, view) -> reports.add(new Statement.Report(view, noLock(partition), echoes)));
+            liar.views()
+                    .forEach((partition, view) -> reports.add(new Statement.Report(view, noLock(partition), echoes)));
             liar.send(peer, liar.invent(reports));
         }
         return List.of(message);
@@ -79,7 +84,8 @@ final class ViewLies implements Tactics {
             sendToMost(liar.invent(asks));
         }
         if (liar.tells(Lie.FALSE_REJOIN)) {
-            sendToMost(new Rejoin(gang.dice.nextBoolean() ? liar.boot() : gang.dice.nextLong(), List.copyOf(views.keySet())));
+            sendToMost(new Rejoin(
+                    gang.dice.nextBoolean() ? liar.boot() : gang.dice.nextLong(), List.copyOf(views.keySet())));
         }
         if (liar.always(Lie.LEADERSHIP_PASSED_AMONG_LIARS)) {
             views.forEach(this::passOn);

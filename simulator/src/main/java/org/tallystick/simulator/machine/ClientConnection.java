@@ -152,7 +152,10 @@ public final class ClientConnection implements Connection {
                         ToClient.Latest _,
                         ToClient.Heads _,
                         ToClient.HeadProof _,
-                        ToClient.Located _, ToClient.Trimmed _, ToClient.Fetched _, ToClient.LatestCheckpoint _ -> true;
+                        ToClient.Located _,
+                        ToClient.Trimmed _,
+                        ToClient.Fetched _,
+                        ToClient.LatestCheckpoint _ -> true;
                 default -> false;
             };
         }

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Heartbeat;
@@ -111,14 +110,14 @@ public final class Drives {
     }
 
     public long bytesOnDisk() {
- return disk.sizeBytes();
- }
+        return disk.sizeBytes();
+    }
 
- public long bytesInIndex() {
- return index.sizeBytes();
- }
+    public long bytesInIndex() {
+        return index.sizeBytes();
+    }
 
- public long syncs() {
+    public long syncs() {
         return disk.syncs();
     }
 

@@ -1,10 +1,10 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.consensus.DiskSpace;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.wire.Standing;
@@ -28,7 +28,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
     private boolean hasRun;
- private DiskSpace diskSpace = DiskSpace.ENOUGH;
+    private DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** A second machine for one member is its twin. */
     public Machine(Stage stage, int member) {

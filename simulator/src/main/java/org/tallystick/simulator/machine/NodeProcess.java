@@ -55,7 +55,7 @@ final class NodeProcess implements Effects {
     private final Notary notary;
     private final HistoryServer historyServer;
     private final Upkeep upkeep;
- private final Serving serving;
+    private final Serving serving;
     private final Replica replica;
     private final Alarm alarm;
     private final List<Integer> peers;
@@ -154,8 +154,8 @@ final class NodeProcess implements Effects {
         try {
             Inspected inspected = inspector.inspect(from.member(), message);
             if (!upkeep.take(message)) {
- give(() -> replica.onPeerMessage(inspected));
- }
+                give(() -> replica.onPeerMessage(inspected));
+            }
         } catch (InvalidProofException e) {
             from.onRejected(e);
         }
@@ -170,8 +170,8 @@ final class NodeProcess implements Effects {
         Clock clock = machine.clock();
         replica.setTime(clock.monotonicMicros(), clock.dateMillis());
         replica.setDiskSpace(machine.diskSpace());
- if (machine.isHonest()) {
- stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
+        if (machine.isHonest()) {
+            stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
         }
         while (!inbox.isEmpty()) {
             inbox.remove().run();
@@ -221,8 +221,8 @@ final class NodeProcess implements Effects {
         heights.put(certified.partition(), certified.last().height());
         if (after != before) {
             Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                after > before && after <= stage.chronicle().trimmedHeights(certified.partition()),
-                () -> machine + " announced " + Describe.range(certified) + " after height " + before);
+                    after > before && after <= stage.chronicle().trimmedHeights(certified.partition()),
+                    () -> machine + " announced " + Describe.range(certified) + " after height " + before);
             world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
         }
         serving.certified(batches, range);
@@ -268,10 +268,10 @@ final class NodeProcess implements Effects {
     }
 
     Upkeep upkeep() {
- return upkeep;
- }
+        return upkeep;
+    }
 
- Store store() {
+    Store store() {
         return store;
     }
 

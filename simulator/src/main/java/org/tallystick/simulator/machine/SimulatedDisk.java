@@ -1,6 +1,5 @@
 package org.tallystick.simulator.machine;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
@@ -69,7 +69,8 @@ final class SimulatedDisk implements Disk {
     @Override
     public void sync(String name) throws IOException {
         power.draw();
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(!name.equals(failedFile), () -> "a failed sync was tried again");
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
+                !name.equals(failedFile), () -> "a failed sync was tried again");
         if (failsNextSync) {
             failsNextSync = false;
             failedFile = name;
@@ -119,10 +120,10 @@ final class SimulatedDisk implements Disk {
     }
 
     long sizeBytes() {
- return files.values().stream().mapToLong(SimulatedFile::size).sum();
- }
+        return files.values().stream().mapToLong(SimulatedFile::size).sum();
+    }
 
- long syncs() {
+    long syncs() {
         return syncs;
     }
 

@@ -62,10 +62,12 @@ final class SimulatedIndex implements KeyValueStore {
     public void close() {}
 
     long sizeBytes() {
- return current.entrySet().stream().mapToLong(entry -> entry.getKey().length + entry.getValue().length).sum();
- }
+        return current.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+                .sum();
+    }
 
- void crash(Dice dice) {
+    void crash(Dice dice) {
         keepFirst(dice.nextInt(unflushed.size() + 1));
         if (dice.chance(0.05)) {
             flushed.clear();

@@ -41,7 +41,8 @@ final class Upkeep {
             return Optional.empty();
         }
         machine.drives().onDamageFound(damage.toString());
-        return Optional.of(new HistoryQuery(REPAIR_QUERY, damage.stream().limit(HistoryQuery.MAX_PARTITIONS).toList()));
+        return Optional.of(new HistoryQuery(
+                REPAIR_QUERY, damage.stream().limit(HistoryQuery.MAX_PARTITIONS).toList()));
     }
 
     /** Returns false if the inspected message is not for it. */

@@ -1,20 +1,20 @@
 package org.tallystick.simulator.world;
 
-import org.tallystick.ledger.log.ChainHead;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
@@ -25,8 +25,8 @@ import org.tallystick.ledger.proof.Leaf;
 /** Everything that anyone has ever sent. The checks use it to read votes, and the liars to know what to lie about. */
 public final class Chronicle {
     private final World world;
- private final Map<Digest, Long> firstSeenMillis = new HashMap<>();
- private final Map<Digest, Batch> batches = new HashMap<>();
+    private final Map<Digest, Long> firstSeenMillis = new HashMap<>();
+    private final Map<Digest, Batch> batches = new HashMap<>();
     private final Map<BundleId, Bundle> bundles = new HashMap<>();
     private final Map<Digest, Admission> admissions = new HashMap<>();
     private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
@@ -49,7 +49,7 @@ public final class Chronicle {
 
     public void add(Batch batch) {
         batches.putIfAbsent(batch.hash(), batch);
- firstSeenMillis.putIfAbsent(batch.hash(), world.trueDateMillis());
+        firstSeenMillis.putIfAbsent(batch.hash(), world.trueDateMillis());
     }
 
     /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */

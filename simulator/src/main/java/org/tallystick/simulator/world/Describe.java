@@ -1,6 +1,5 @@
 package org.tallystick.simulator.world;
 
-import org.tallystick.ledger.log.Checkpoint;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -16,6 +15,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
@@ -36,7 +36,9 @@ public final class Describe {
             case Heartbeat heartbeat -> heartbeat(heartbeat);
             case NewViews starts -> "NEW-VIEW " + all(starts.views(), Describe::newView);
             case LockChain chain -> "lock " + proof(chain.proof()) + " " + all(chain.batches(), Describe::batch);
-            case HistoryReply reply -> "history " + all(reply.ranges(), Describe::range) + (reply.starts().isEmpty() ? "" : " from trim points");
+            case HistoryReply reply ->
+                "history " + all(reply.ranges(), Describe::range)
+                        + (reply.starts().isEmpty() ? "" : " from trim points");
             default -> message.toString();
         };
     }
@@ -56,11 +58,15 @@ public final class Describe {
                 "refused p" + refused.partition() + " #" + refused.firstSequence() + " " + refused.reason();
             case ToClient.Latest latest -> "latest " + (latest.proof() == null ? "none" : sliceProof(latest.proof()));
             case ToClient.Deliver deliver -> "deliver " + range(deliver.range());
-            case ToClient.Trimmed trimmed -> "trimmed p" + trimmed.proof().partition() + " to h" + trimmed.proof().checkpoint().start().height();
- case ToClient.Fetched fetched -> "fetched " + (fetched.range() == null ? "nothing" : range(fetched.range()));
- case ToClient.LatestCheckpoint latest -> "checkpoint p" + latest.partition();
- case ToClient.Expired expired -> "expired below #" + expired.proof().entry().nextSequence();
- case ToClient.HeadProof head ->
+            case ToClient.Trimmed trimmed ->
+                "trimmed p" + trimmed.proof().partition() + " to h"
+                        + trimmed.proof().checkpoint().start().height();
+            case ToClient.Fetched fetched ->
+                "fetched " + (fetched.range() == null ? "nothing" : range(fetched.range()));
+            case ToClient.LatestCheckpoint latest -> "checkpoint p" + latest.partition();
+            case ToClient.Expired expired ->
+                "expired below #" + expired.proof().entry().nextSequence();
+            case ToClient.HeadProof head ->
                 "head p" + head.partition() + " h"
                         + (head.proof() == null ? 0 : head.proof().header().height());
             default -> answer.toString();
@@ -103,9 +109,12 @@ public final class Describe {
     }
 
     private static String entry(Proposal.Entry entry) {
- Checkpoint checkpoint = entry.batch().checkpoint();
+        Checkpoint checkpoint = entry.batch().checkpoint();
         return leaf(Leaf.of(entry.view(), entry.batch())) + " on "
-                + hash(entry.batch().header().parent()) + (checkpoint != null ? " checkpoint, trims to h" + checkpoint.start().height() : entry.admissions().isEmpty() ? " inherited" : "");
+                + hash(entry.batch().header().parent())
+                + (checkpoint != null
+                        ? " checkpoint, trims to h" + checkpoint.start().height()
+                        : entry.admissions().isEmpty() ? " inherited" : "");
     }
 
     private static String proof(QuorumProof proof) {
