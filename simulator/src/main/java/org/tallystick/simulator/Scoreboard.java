@@ -23,7 +23,8 @@ final class Scoreboard {
     private long failed;
     private long simulatedMicros;
 
-    Scoreboard(long planned) {
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
+ Scoreboard(long planned) {
         this.planned = planned;
         Console console = System.console();
         isTerminal = console != null && console.isTerminal();

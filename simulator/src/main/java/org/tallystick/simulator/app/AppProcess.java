@@ -77,7 +77,7 @@ public final class AppProcess {
 
     /** For the calls that have no true reason to fail. */
     public void onUnexpected(ClientException failure) {
-        throw new Violation(Invariant.P6_NO_FALSE_FAILURE, this + " was told " + failure.getMessage(), failure);
+        Invariant.P6_NO_FALSE_FAILURE.require(false, () -> this + " was told: " + failure.getMessage());
     }
 
     private void takeTurn() {

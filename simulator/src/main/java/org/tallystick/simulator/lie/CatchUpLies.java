@@ -70,9 +70,8 @@ final class CatchUpLies implements Tactics {
                     .toList();
         }
         // Only a member that says it is unfit may ask to rejoin.
-        boolean isFit = liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS)
-                ? !gang.isVictim(peer)
-                : real.fitToLead();
+        boolean isFit = (liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS))
+                ? !gang.isVictim(peer) : real.fitToLead();
         return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
     }
 

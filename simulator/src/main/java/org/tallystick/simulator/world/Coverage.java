@@ -10,7 +10,7 @@ import java.util.TreeMap;
 public final class Coverage {
     private final Map<Enum<?>, Long> counts = new TreeMap<>(Comparator.<Enum<?>, String>comparing(
                     what -> what.getDeclaringClass().getName())
-            .thenComparing(Enum::ordinal));
+            .thenComparingInt(Enum::ordinal));
 
     public void count(Enum<?> what) {
         counts.merge(what, 1L, Long::sum);
