@@ -24,7 +24,7 @@ final class Scoreboard {
     private long simulatedMicros;
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
- Scoreboard(long planned) {
+    Scoreboard(long planned) {
         this.planned = planned;
         Console console = System.console();
         isTerminal = console != null && console.isTerminal();

@@ -71,7 +71,8 @@ final class CatchUpLies implements Tactics {
         }
         // Only a member that says it is unfit may ask to rejoin.
         boolean isFit = (liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS))
-                ? !gang.isVictim(peer) : real.fitToLead();
+                ? !gang.isVictim(peer)
+                : real.fitToLead();
         return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
     }
 
