@@ -16,7 +16,7 @@ import org.tallystick.ledger.log.Limits;
 
 /** The demo's vandal. It does what anyone with a hex editor could: swaps a text for another of the same length. */
 final class Tampering {
-    /** The demo writes a few kilobytes, and the rest of a journal file is empty. */
+    /** The demo writes a few kilobytes, and the rest of a file is empty. */
     private static final int SEARCHED_BYTES = 4 * Limits.MIB;
 
     private Tampering() {}
@@ -28,15 +28,15 @@ final class Tampering {
     }
 
     /** Returns the files that it changed. It writes only the text's own bytes, as the node is still appending. */
-    static List<Path> replaceInJournal(Path dataFolder, String text, String forgery) throws IOException {
-        List<Path> journal;
+    static List<Path> replaceInLog(Path dataFolder, String text, String forgery) throws IOException {
+        List<Path> log;
         try (Stream<Path> files = Files.walk(dataFolder, 2)) {
-            journal = files.filter(file -> file.getFileName().toString().startsWith("journal-"))
+            log = files.filter(file -> file.getFileName().toString().matches("(journal|history)-.*"))
                     .sorted()
                     .toList();
         }
         var changed = new ArrayList<Path>();
-        for (Path file : journal) {
+        for (Path file : log) {
             try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
                 ByteBuffer start = ByteBuffer.allocate(SEARCHED_BYTES);
                 int length = Math.max(0, channel.read(start, 0));

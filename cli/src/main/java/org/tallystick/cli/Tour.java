@@ -97,7 +97,7 @@ final class Tour implements AutoCloseable {
 
     private void alterOneDisk() throws IOException {
         heading("Someone edits the release on first-bank's disk.");
-        List<Path> files = Tampering.replaceInJournal(exchange.folder().dataFolder(FIRST_BANK), RELEASE, FORGERY);
+        List<Path> files = Tampering.replaceInLog(exchange.folder().dataFolder(FIRST_BANK), RELEASE, FORGERY);
         expect(!files.isEmpty(), "the release is not on first-bank's disk");
         say("first-bank/data/" + files.getFirst().getFileName() + " now says \"" + FORGERY + "\".");
 

@@ -50,7 +50,9 @@ class ArchitectureTest {
             Map.entry("checker", List.of()),
             Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client")),
             Map.entry("adversary", List.of("ledger", "transport", "consensus", "storage", "serving", "node")),
-            Map.entry("bench", List.of("ledger", "transport", "consensus", "client", "node", "adversary", "checker")));
+            Map.entry(
+                    "bench",
+                    List.of("ledger", "transport", "consensus", "storage", "client", "node", "adversary", "checker")));
 
     static final Set<String> MODULES = new TreeSet<>(MAY_USE.keySet());
 

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.node.local.Founding;
 
 /** The client commands, against one {@code tally dev} of seven members. Each test has its own topic. */
@@ -49,6 +53,14 @@ class ClientCommandsTest {
         return start(arguments).finish();
     }
 
+    /** Quicker than the command, for tests that are about something else. */
+    private static void createTopic(String name, int partitions) {
+        try (TallyClient client =
+                TallyClient.connect(folder.resolve("exchange/client.profile"), ClientOptions.DEFAULT)) {
+            client.createTopic(name, partitions).join();
+        }
+    }
+
     private static Result publish(String arguments, String input) {
         return start("publish " + arguments).type(input).finish();
     }
@@ -59,7 +71,7 @@ class ClientCommandsTest {
 
     @Test
     void linesComeBackAsTheyWentIn() {
-        tally("topic create lines --partitions 3").succeeded();
+        createTopic("lines", 3);
         String input = "first\n\nzweite Zeile: \u00e4\u20ac\t\\\r\n" + "x".repeat(1 << 20) + "\nno line feed";
 
         assertThat(publish("lines --partition 2 --compression zstd", input)
@@ -77,7 +89,7 @@ class ClientCommandsTest {
 
     @Test
     void aReceiptVerifiesOfflineAndAnAlteredOneDoesNot() throws IOException {
-        tally("topic create receipts").succeeded();
+        createTopic("receipts", 1);
         publish("receipts --receipts saved", "release 4711\nrelease 4712\n").succeeded();
         assertThat(folder.resolve("saved").toFile().list())
                 .containsExactlyInAnyOrder("receipts-0-0.receipt", "receipts-0-1.receipt");
@@ -100,7 +112,7 @@ class ClientCommandsTest {
 
     @Test
     void twoPublishersWithOneProfileDoNotDisturbEachOther() {
-        tally("topic create shared").succeeded();
+        createTopic("shared", 1);
         try (TallyProcess reader = start("subscribe shared --max 1002").awaitOutput("Waiting");
                 TallyProcess left = start("publish shared").type("left\n");
                 TallyProcess right = start("publish shared").type("right\n")) {
@@ -118,7 +130,7 @@ class ClientCommandsTest {
 
     @Test
     void aNewCredentialPublishesUnderItsOwnNameAndResumesItsSequence() throws IOException {
-        tally("topic create payments --partitions 4").succeeded();
+        createTopic("payments", 4);
         String issue = "credential issue teller --authority exchange/first-bank/authority.key"
                 + " --roster exchange/roster.json";
         tally(issue).succeeded();
@@ -150,6 +162,39 @@ class ClientCommandsTest {
     }
 
     @Test
+    void readingCanStartAtATime() {
+        createTopic("timed", 1);
+        publish("timed", "early\n").succeeded();
+        Instant between = Instant.now();
+        publish("timed", "late\n").succeeded();
+
+        assertThat(tally("subscribe timed --max 1 --since " + between)
+                        .succeeded()
+                        .lines())
+                .containsExactly("late");
+    }
+
+    @Test
+    void expiredMessagesAreAProvenGapAndTheirReceiptsStayValid() {
+        assertThat(tally("topic create brief --retention 1s --retention-bytes 1GiB")
+                        .succeeded()
+                        .out())
+                .contains("retention 1s or 1GiB per partition");
+        publish("brief --receipts kept", "soon gone\n").succeeded();
+
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        Result read;
+        do {
+            read = tally("subscribe brief --from-beginning --idle 1").succeeded();
+        } while (!read.err().contains("Gap:") && System.nanoTime() - deadline < 0);
+
+        assertThat(read.err()).contains("Gap: Offsets 0 to 0 of brief-0");
+        assertThat(read.out()).isEmpty();
+        tally("subscribe brief --offset 0 --fail-on-gap").failedSaying("starts at offset 1");
+        tally("verify kept/brief-0-0.receipt --roster exchange/roster.json").succeeded();
+    }
+
+    @Test
     void statusShowsEveryMember() throws IOException {
         assertThat(tally("status").succeeded().lines())
                 .filteredOn(line -> line.contains(" current "))
@@ -161,7 +206,7 @@ class ClientCommandsTest {
 
     @Test
     void mistakesAreExplained() {
-        tally("topic create small").succeeded();
+        createTopic("small", 1);
 
         publish("nowhere", "x\n").failedSaying("nowhere");
         publish("small --partition 1", "x\n").failedSaying("no partition 1");
