@@ -114,8 +114,8 @@ final class FakeNode implements ServingHost, ShardThread {
     /** Starts again from what is synced, which must be everything. */
     void restart() {
         List<RecoveredPartition> partitions = heads.values().stream()
-                .map(head ->
-                        new RecoveredPartition(head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null))
+                .map(head -> new RecoveredPartition(
+                        head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null, null))
                 .toList();
         var recovered = new RecoveredState(0, false, List.of(), governance, partitions);
         serving = new Serving(seat, recovered, inspector, history, this, List.of(this));

@@ -16,8 +16,8 @@ public final class StorageException extends RuntimeException {
         return new StorageException("""
                 Cannot write or read the data folder %s (%s).
                 The node stops. Nothing that it acknowledged or voted for is lost, and the other members carry on.
-                Free some space, or check the disk and its permissions, and start the node again. If the error names the index, delete
-                the folder "index", which is rebuilt. Do not delete journal or state files: they hold the votes that this node has cast.\
+                Free some space, or check the disk and its permissions, and start the node again.
+                Do not delete journal or state files: they hold the votes that this node has cast.\
                 """.formatted(folder, cause), cause);
     }
 }

@@ -82,8 +82,6 @@ class DamageTest {
         }
 
         assertKeepsAPrefixWithAmnesia(machine, script);
-
-        Model.of(script).assertHistory(machine.run(script), machine.random);
     }
 
     @Test
@@ -250,9 +248,9 @@ class DamageTest {
         Model expected = Model.of(script.subList(0, (int) state.counter()));
         expected.hasAmnesia = true;
         expected.assertRecovered(state);
-        // Files may have been freed on the word of a trim that is now forgotten. Catching up brings that trim back.
-        if (Machine.scrubAll(store).isEmpty()) {
-            expected.assertHistory(store, machine.random);
-        }
+        // Files may have been freed on the word of a trim that is now forgotten. Going on with the script brings it
+        // back.
+        script.subList((int) state.counter(), script.size()).forEach(store::appendAndSync);
+        Model.of(script).assertHistory(store, machine.random);
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,33 @@ class DataFolderTest {
             Files.write(file, Samples.bytes((int) Files.size(file), new Random(1)));
             assertRecoversScript();
             assertThat(notes).anyMatch(note -> note.contains("rebuilt"));
+        }
+    }
+
+    @Test
+    void rotThatTheIndexShowsOnlyInUseIsCuredByARestart() throws IOException {
+        var large = new StoreOptions(4096, Limits.MIB, 0, 64 * Limits.MIB);
+        var traffic = new Traffic();
+        try (Store store = DataFolder.open(folder, Samples.SEAT, large, UnaryOperator.identity(), notes::add)) {
+            store.appendAndSync(traffic.certified(IntStream.range(3, 900)
+                    .mapToObj(partition -> traffic.batch(partition, 0, new byte[1]))
+                    .toList()));
+        }
+        Path table = indexFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[100] ^= 1;
+        Files.write(table, bytes);
+
+        try (Store store = open(Samples.SEAT)) {
+            assertThatThrownBy(() -> store.read(3, 0, 1))
+                    .isInstanceOf(DamagedHistoryException.class)
+                    .hasMessageContaining("the index in");
+        }
+        try (Store store = open(Samples.SEAT)) {
+            assertThat(Machine.scrubAll(store)).isEmpty();
         }
     }
 

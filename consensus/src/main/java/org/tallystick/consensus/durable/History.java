@@ -30,29 +30,19 @@ public interface History {
     }
 
     /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */
-    default Optional<CertifiedCheckpoint> checkpoint(int partition) {
-        return Optional.empty();
-    }
+    Optional<CertifiedCheckpoint> checkpoint(int partition);
 
     /** The trim point's height, without a wait for the disk: 0 while nothing is trimmed. */
-    default long startHeight(int partition) {
-        return 0;
-    }
+    long startHeight(int partition);
 
     /** The state at the trim point, with the proof. Empty while nothing is trimmed. */
-    default Optional<LogStart> logStart(int partition) {
-        return Optional.empty();
-    }
+    Optional<LogStart> logStart(int partition);
 
     /** The path of the chain hash at {@code height} in the history tree of {@code size} batches. Empty if that height is trimmed. */
-    default Optional<InclusionProof> proveHistory(int partition, long height, long size) {
-        return Optional.empty();
-    }
+    Optional<InclusionProof> proveHistory(int partition, long height, long size);
 
     /** The height of the first batch that can be read and whose time is not before this. */
-    default Optional<Long> heightOfTime(int partition, long timeMillis) {
-        return Optional.empty();
-    }
+    Optional<Long> heightOfTime(int partition, long timeMillis);
 
     /** The height of the batch that holds this offset. */
     Optional<Long> heightOfOffset(int partition, long offset);

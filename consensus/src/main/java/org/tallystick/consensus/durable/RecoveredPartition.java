@@ -27,18 +27,4 @@ public record RecoveredPartition(
         @Nullable Leaf prepared,
         @Nullable Leaf committed,
         @Nullable QuorumProof lock,
-        @Nullable LogSummary summary) {
-    /** For a store that keeps no summary yet. */
-    public RecoveredPartition(
-            int partition,
-            long view,
-            long askedView,
-            @Nullable ChainHead certified,
-            Map<PublisherId, SequenceState> sequences,
-            List<Batch> held,
-            @Nullable Leaf prepared,
-            @Nullable Leaf committed,
-            @Nullable QuorumProof lock) {
-        this(partition, view, askedView, certified, sequences, held, prepared, committed, lock, null);
-    }
-}
+        @Nullable LogSummary summary) {}

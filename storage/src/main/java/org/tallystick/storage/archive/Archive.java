@@ -108,7 +108,7 @@ public final class Archive {
 
     /** Frees what the trim points allow. They must be durable already. */
     public synchronized void reclaim(TrimPoints trimmed) throws IOException {
-        reclaimer.run(trimmed);
+        reclaimer.run(trimmed, nextFile);
     }
 
     public <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {

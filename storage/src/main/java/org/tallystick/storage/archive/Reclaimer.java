@@ -20,6 +20,8 @@ final class Reclaimer {
     private final ArchiveIndex index;
     private final Archive archive;
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
+    private long newsAtLapStart;
+    private long newsSeenEverywhere = -1;
 
     Reclaimer(Disk disk, ArchiveIndex index, Archive archive) {
         this.disk = disk;
@@ -27,10 +29,23 @@ final class Reclaimer {
         this.archive = archive;
     }
 
-    void run(TrimPoints trimmed) throws IOException {
+    /** @param files how many have been written so far */
+    void run(TrimPoints trimmed, long files) throws IOException {
+        // Once it has been round all files with nothing new, an idle node does no more looking.
+        long news = trimmed.trimmedBytes() + files;
+        if (news == newsSeenEverywhere) {
+            return;
+        }
         // Age takes the files that are due first. Size, and a jump to a peer's trim point, may take any.
         ArchiveIndex.FileKey afterDue = sweep(ArchiveIndex.FileKey.FIRST, trimmed);
-        roving = sweep(roving.equals(ArchiveIndex.FileKey.FIRST) ? afterDue : roving, trimmed);
+        if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
+            roving = afterDue;
+            newsAtLapStart = news;
+        }
+        roving = roving.equals(ArchiveIndex.FileKey.FIRST) ? roving : sweep(roving, trimmed);
+        if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
+            newsSeenEverywhere = newsAtLapStart;
+        }
     }
 
     /** Returns where to go on: the first file again, once it has seen the last. */

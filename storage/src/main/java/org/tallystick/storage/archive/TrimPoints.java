@@ -4,6 +4,9 @@ package org.tallystick.storage.archive;
 public interface TrimPoints {
     long startHeight(int partition);
 
+    /** Grows whenever any trim point moves. */
+    long trimmedBytes();
+
     /** The time of the newest checkpoint. The store has no other clock. */
     long newestMillis();
 }

@@ -21,6 +21,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.tallystick.ledger.log.Limits;
@@ -30,6 +31,9 @@ public final class RocksStore implements KeyValueStore {
     private static final long CACHE_BYTES = 32L * Limits.MIB;
     private static final long MEMTABLE_BYTES = 32L * Limits.MIB;
     private static final int MAX_OPEN_FILES = 256;
+
+    /** Left when damage shows in use, so that the next start rebuilds the index and does not run into it again. */
+    private static final String DAMAGED_MARKER = "damaged";
 
     private final Path folder;
     private final LRUCache cache = new LRUCache(CACHE_BYTES);
@@ -70,6 +74,9 @@ public final class RocksStore implements KeyValueStore {
         loadLibrary(folder);
         var store = new RocksStore(folder);
         try {
+            if (Files.exists(folder.resolve(DAMAGED_MARKER))) {
+                throw new RocksDBException("damage was found in it before the last stop");
+            }
             store.database = RocksDB.open(store.options, folder.toString());
         } catch (RocksDBException e) {
             if (String.valueOf(e.getMessage()).contains("No space left")) {
@@ -178,6 +185,9 @@ public final class RocksStore implements KeyValueStore {
             }
             return action.apply(database);
         } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+                Files.write(folder.resolve(DAMAGED_MARKER), new byte[0]);
+            }
             throw new IOException("the index in " + folder + ": " + e.getMessage(), e);
         } finally {
             use.readLock().unlock();

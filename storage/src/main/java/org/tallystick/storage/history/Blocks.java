@@ -117,7 +117,7 @@ public final class Blocks {
                 """
                 Partition %d: the stored batch at height %d, or one stored with it, is damaged (%s).
                 This node serves all else, and fetches a certified copy from other members, where subscribers can read it too.
-                Check the disk. If the index is named above, stop the node and delete the folder "index", which is rebuilt.
+                Check the disk. If the index is named above, restart the node, which then rebuilds it.
                 Do not delete the data folder: it holds the votes that this node has cast.\
                 """.formatted(partition, height, cause == null ? "the index has no entry for it" : cause.getMessage()),
                 cause);

@@ -122,7 +122,7 @@ public final class Memory implements TrimPoints {
         return state.newestCheckpointMillis;
     }
 
-    /** How much has been trimmed since this start. */
+    @Override
     public long trimmedBytes() {
         return state.trimmedBytes;
     }
