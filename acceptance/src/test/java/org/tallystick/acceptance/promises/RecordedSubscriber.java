@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.client.Subscriber;
@@ -13,6 +14,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -23,6 +25,7 @@ import org.tallystick.client.model.TopicPartition;
 final class RecordedSubscriber implements MessageHandler, AutoCloseable {
     final List<MemberChange> memberChanges = new CopyOnWriteArrayList<>();
     final List<ClientException> errors = new CopyOnWriteArrayList<>();
+    final AtomicInteger gaps = new AtomicInteger();
     final AtomicLong markedStale = new AtomicLong();
     final AtomicLong notMarkedStale = new AtomicLong();
 
@@ -101,6 +104,21 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
         }
         (message.possiblyStale() ? markedStale : notMarkedStale).incrementAndGet();
         nextOffsets.put(message.topicPartition(), message.offset() + 1);
+    }
+
+    @Override
+    public synchronized void onGap(Gap gap) {
+        if (closed) {
+            return;
+        }
+        int partition = trial.idOf(gap.topicPartition());
+        if (isReadBack) {
+            trial.recorder.readBackGap(number, partition, gap.toOffset(), System.currentTimeMillis());
+        } else {
+            trial.recorder.gapReported(number, partition, gap.toOffset(), System.currentTimeMillis());
+        }
+        gaps.incrementAndGet();
+        nextOffsets.put(gap.topicPartition(), gap.toOffset());
     }
 
     @Override

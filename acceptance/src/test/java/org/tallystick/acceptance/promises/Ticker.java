@@ -70,7 +70,8 @@ final class Ticker implements AutoCloseable {
                 // logged.
                 assertThat(Wait.onFailure(sent).failure()).isEqualTo(Failure.RECEIPT_EXPIRED);
             }
-            acknowledged = acknowledged + 1;
+            long next = acknowledged + 1;
+            acknowledged = next;
             Wait.pass(Duration.ofMillis(20));
         }
     }

@@ -39,6 +39,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -63,6 +64,7 @@ final class Trial implements AutoCloseable {
     private final List<MemberChange> memberChanges = new CopyOnWriteArrayList<>();
     private final Set<Integer> liars = new HashSet<>();
     private final AtomicInteger names = new AtomicInteger();
+    private Retention retention = Retention.DEFAULT;
     private boolean passed;
 
     /** A fault in force. Its time goes into the record when it ends. */
@@ -138,6 +140,11 @@ final class Trial implements AutoCloseable {
         return runtime.connect(app, options.withRequestTimeout(Wait.LIMIT));
     }
 
+    /** For all of the trial's topics, so call it before creating any. */
+    void keepMessagesFor(Duration age) {
+        retention = new Retention(age.toMillis(), Retention.UNLIMITED);
+    }
+
     List<TopicPartition> createTopic(String name, int partitionCount) {
         return createTopics(List.of(name), partitionCount);
     }
@@ -145,7 +152,7 @@ final class Trial implements AutoCloseable {
     List<TopicPartition> createTopics(List<String> topicNames, int partitionCount) {
         var created = new ArrayList<TopicPartition>();
         for (TopicCreation creation : Wait.onAll(topicNames.stream()
-                .map(name -> operator.createTopic(name, partitionCount))
+                .map(name -> operator.createTopic(name, partitionCount, retention))
                 .toList())) {
             for (int index = 0; index < partitionCount; index++) {
                 var partition = new TopicPartition(creation.topic().name(), index);
@@ -278,6 +285,7 @@ final class Trial implements AutoCloseable {
                 Rules.forMembers(members)
                         .withReadBackFrom(honest)
                         .withPatience(Duration.ZERO)
+                        .withRetention(Duration.ofMillis(retention.millis()))
                         .withRoster(roster));
     }
 

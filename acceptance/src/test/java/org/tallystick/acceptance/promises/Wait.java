@@ -11,7 +11,7 @@ import org.tallystick.client.model.ClientException;
 
 /** Waits on conditions. The one limit is there to end a stalled test on a slow machine, not to measure speed. */
 final class Wait {
-    static final Duration LIMIT = Duration.ofSeconds(180);
+    static final Duration LIMIT = Duration.ofMinutes(3);
 
     /** How long a test watches to see that nothing happens. */
     static final Duration REFUSAL_WATCH = Duration.ofSeconds(3);
