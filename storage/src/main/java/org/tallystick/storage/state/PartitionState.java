@@ -1,6 +1,7 @@
 package org.tallystick.storage.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,9 +80,20 @@ final class PartitionState {
         return chain.reversed();
     }
 
+    /** Drops what is certified or never can be, so that a lying leader cannot park junk above the head. */
     void dropSettled() {
-        long height = height();
-        held.values().removeIf(other -> other.batch().height() <= height);
+        ChainHead head = log.bounds().head();
+        held.values().removeIf(other -> other.batch().height() <= head.height());
+        if (!held.isEmpty()) {
+            var lowestFirst = new ArrayList<>(heldBatches());
+            lowestFirst.sort(Comparator.comparingLong(Batch::height));
+            for (Batch batch : lowestFirst) {
+                Digest parent = batch.header().parent();
+                if (!parent.equals(head.hash()) && !held.containsKey(parent)) {
+                    held.remove(batch.hash());
+                }
+            }
+        }
     }
 
     PartitionImage takeImage(Consumer<GrowingBlock> toArchive) {
