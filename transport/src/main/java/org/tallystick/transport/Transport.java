@@ -48,7 +48,8 @@ public final class Transport implements AutoCloseable {
     /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
     private static final int STALL_MILLIS = 10_000;
 
-    private static final int ACCEPT_BACKLOG = 4096;
+    /** Room for a failed member's share of clients. A longer queue would only hold callers that have given up. */
+    private static final int ACCEPT_BACKLOG = 512;
 
     private final boolean usesEpoll;
     private final EventLoopGroup group;

@@ -1,9 +1,9 @@
 package org.tallystick.transport;
 
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -14,31 +14,44 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Turnstile extends ChannelInboundHandlerAdapter {
     static final int SOCKETS_PER_LOOP_TURN = 8;
 
+    /** However long the turns take, each loop lets in one socket in this time, so that the queue still moves. */
+    private static final long NANOS_PER_SOCKET = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int MAX_SOCKETS_PER_LOOP_TURN = 128;
+
     private final List<Loop> loops;
-    private int accepted;
+    private long allowance;
 
     Turnstile(List<Loop> loops) {
         this.loops = loops;
+        allowance = (long) SOCKETS_PER_LOOP_TURN * loops.size();
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object socket) {
         context.fireChannelRead(socket);
-        if (++accepted % (SOCKETS_PER_LOOP_TURN * loops.size()) != 0) {
+        if (--allowance != 0) {
             return;
         }
-        ChannelConfig config = context.channel().config();
-        config.setAutoRead(false);
+        context.channel().config().setAutoRead(false);
+        long closedAtNanos = System.nanoTime();
         var busy = new AtomicInteger(loops.size());
         for (Loop loop : loops) {
             // A timer rather than a task, which could run before the loop has looked at its sockets again.
             loop.schedule(
                     () -> {
                         if (busy.decrementAndGet() == 0) {
-                            context.executor().execute(() -> config.setAutoRead(true));
+                            context.executor().execute(() -> reopen(context, System.nanoTime() - closedAtNanos));
                         }
                     },
                     1000);
         }
+    }
+
+    private void reopen(ChannelHandlerContext context, long turnNanos) {
+        long perLoop =
+                Math.min(MAX_SOCKETS_PER_LOOP_TURN, Math.max(SOCKETS_PER_LOOP_TURN, turnNanos / NANOS_PER_SOCKET));
+        allowance = perLoop * loops.size();
+        context.channel().config().setAutoRead(true);
     }
 }

@@ -2,14 +2,22 @@ package org.tallystick.client.engine;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** Notices a member that has frozen with its connection open. It pings only when someone is waiting and nothing comes. */
+/**
+ * Notices a member that has frozen with its connection open. It pings only when someone is waiting and nothing comes. In
+ * an outage or overload that is every client at once, so pings get rarer as they get slower or stay fruitless.
+ */
 final class Liveness {
     private static final long QUIET_MICROS = 300 * Agenda.MILLIS;
     private static final long PONG_PATIENCE_MICROS = 600 * Agenda.MILLIS;
     private static final long OWN_PAUSE_MICROS = 100 * Agenda.MILLIS;
-    private static final long DEAD_MICROS = 10 * Agenda.SECONDS;
+    /** Long, because the client leaves as soon as another member answers, and until then this link is its best hope. */
+    private static final long DEAD_MICROS = 30 * Agenda.SECONDS;
+
+    private static final long MAX_QUIET_MICROS = 8 * QUIET_MICROS;
+    private static final int QUIET_PER_ROUND_TRIP = 4;
 
     /** No question has this ID, so the route sees the answer. */
     private static final ToNode PING = new ToNode.Ping(0);
@@ -21,6 +29,8 @@ final class Liveness {
     private final Patience patience;
     private @Nullable Link pinged;
     private long pingedAtMicros;
+    private boolean awaitsAnswer;
+    private long quietMicros = QUIET_MICROS;
 
     Liveness(Context context, Route route, Runnable onTick) {
         this.context = context;
@@ -34,11 +44,21 @@ final class Liveness {
         tick.setIn(QUIET_MICROS);
     }
 
+    /** Call for each message from the member in use. */
+    void onHeard(ToClient message) {
+        long slowMicros = awaitsAnswer ? QUIET_PER_ROUND_TRIP * (context.now() - pingedAtMicros) : 0;
+        // A reader may rightly hear nothing for hours, and must notice a freeze as soon as ever.
+        long fruitlessMicros = message instanceof ToClient.Pong && !route.isReadFrom() ? 2 * quietMicros : 0;
+        quietMicros = Math.min(MAX_QUIET_MICROS, Math.max(QUIET_MICROS, Math.max(slowMicros, fruitlessMicros)));
+        awaitsAnswer = false;
+    }
+
     private void onTick() {
         long overdueMicros = tick.overdueMicros();
         onTick.run();
         if (!route.isWaitedOn()) {
             pinged = null;
+            awaitsAnswer = false;
             return;
         }
         tick.setIn(QUIET_MICROS);
@@ -56,12 +76,13 @@ final class Liveness {
         }
         route.withdraw(this);
         pinged = null;
-        if (link.silenceMicros() >= QUIET_MICROS) {
+        awaitsAnswer = link.silenceMicros() >= quietMicros;
+        if (awaitsAnswer) {
             pinged = link;
             pingedAtMicros = context.now();
             link.send(PING);
         } else {
-            tick.setIn(QUIET_MICROS - link.silenceMicros());
+            tick.setIn(quietMicros - link.silenceMicros());
         }
     }
 

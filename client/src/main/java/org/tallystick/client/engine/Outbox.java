@@ -37,7 +37,9 @@ final class Outbox implements Traffic {
     private static final long PACE_MICROS = Agenda.MILLIS;
 
     private static final long FIRST_HOLD_MICROS = 10 * Agenda.MILLIS;
-    private static final long MAX_HOLD_MICROS = 500 * Agenda.MILLIS;
+    private static final long DISPUTE_HOLD_MICROS = 500 * Agenda.MILLIS;
+    /** A busy node must read whatever it refuses, from thousands of publishers. */
+    private static final long MAX_HOLD_MICROS = 4 * Agenda.SECONDS;
 
     final PublisherId publisher;
 
@@ -238,7 +240,7 @@ final class Outbox implements Traffic {
             if (route.uses(from) && flight.isSent) {
                 askTheOthers(from, flight);
             }
-            holdMicros = MAX_HOLD_MICROS;
+            holdMicros = DISPUTE_HOLD_MICROS;
         }
         if (route.uses(from) && flight.isSent) {
             flight.lane.markUnsent();

@@ -69,6 +69,10 @@ final class Route {
         return false;
     }
 
+    boolean isReadFrom() {
+        return users.stream().anyMatch(Feed.class::isInstance);
+    }
+
     /** Call when a user starts waiting. */
     void wake() {
         liveness.start();
@@ -222,6 +226,7 @@ final class Route {
     void onMessage(Link link, ToClient message) throws InvalidProofException {
         if (uses(link)) {
             withdraw(liveness);
+            liveness.onHeard(message);
         }
         for (Traffic user : users) {
             user.onMessage(link, message);
