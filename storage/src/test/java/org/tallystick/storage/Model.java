@@ -50,6 +50,14 @@ final class Model {
             log = new ModelLog(id);
         }
 
+        void keepDescendantsOfHead() {
+            held.values().removeIf(batch -> batch.height() <= log.height());
+            held.keySet()
+                    .retainAll(held.keySet().stream()
+                            .filter(hash -> !chainTo(hash).isEmpty())
+                            .toList());
+        }
+
         /** The held batches from the log's end up to this one, or none if they do not follow the log. */
         List<Batch> chainTo(Digest hash) {
             var chain = new ArrayList<Batch>();
@@ -81,8 +89,10 @@ final class Model {
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
                 indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof);
-            case JournalRecord.Skipped(LogStart start) ->
+            case JournalRecord.Skipped(LogStart start) -> {
                 partition(start.trim().partition()).log.skipTo(start);
+                partition(start.trim().partition()).keepDescendantsOfHead();
+            }
             case JournalRecord.View(int id, long view, long askedView) -> {
                 partition(id).view = view;
                 partition(id).askedView = askedView;
@@ -106,10 +116,7 @@ final class Model {
         if (proof.phase() == Phase.ATTEST && !chain.isEmpty()) {
             partition.log.batches.addAll(chain);
             partition.log.certificates.put(proof.leaf().height(), proof);
-            partition
-                    .held
-                    .values()
-                    .removeIf(batch -> batch.height() <= proof.leaf().height());
+            partition.keepDescendantsOfHead();
         }
     }
 

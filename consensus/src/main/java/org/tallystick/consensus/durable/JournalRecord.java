@@ -10,7 +10,10 @@ import org.tallystick.ledger.proof.QuorumProof;
 
 /** One change to what a replica must remember. Applied in order, the records add up to a {@link RecoveredState}. */
 public sealed interface JournalRecord {
-    /** A batch that is not certified yet. Rivals at one height may all be held; each goes when that height is certified. */
+    /**
+     * A batch that is not certified yet. Rivals may all be held. Whenever the certified head moves, those that do not
+     * descend from it go.
+     */
     record Held(Batch batch) implements JournalRecord {}
 
     /** The replica prepared this leaf. It replaces the partition's last one. */
