@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import org.tallystick.ledger.codec.ByteWriter;
 
 /** Random edits for a lying target. Jazzer's instrumentation slows a whole simulation far more than it slows a decoder. */
 final class BlindRun {
@@ -39,10 +38,9 @@ final class BlindRun {
     private static byte[] shrink(Subject subject, byte[] input) {
         byte[] least = input;
         for (int end = input.length; end > 0; end -= Tampering.EDIT_BYTES) {
-            byte[] without = new ByteWriter()
-                    .raw(least, 0, end - Tampering.EDIT_BYTES)
-                    .raw(least, end, least.length - end)
-                    .toArray();
+            // Blanked rather than removed, because the number of edits chooses the plot.
+            byte[] without = least.clone();
+            Arrays.fill(without, end - Tampering.EDIT_BYTES, end, (byte) 0);
             least = failureOf(subject, without).isPresent() ? without : least;
         }
         return least;

@@ -41,7 +41,7 @@ final class LyingClientSubject implements Subject, Receiver {
             }
             connections.getLast().send(requests.remove());
         });
-        story.play();
+        story.play(input);
     }
 
     /** Every kind of request, four times over. */
@@ -56,6 +56,9 @@ final class LyingClientSubject implements Subject, Receiver {
                     new ToNode.Locate(3, partition, 1),
                     new ToNode.HeadQuery(4, List.of(partition, 1)),
                     new ToNode.HeadProofQuery(5, partition),
+                    new ToNode.CheckpointQuery(8, partition, 1),
+                    new ToNode.LocateTime(9, partition, 1),
+                    new ToNode.Fetch(10, partition, 0, 5, 1000),
                     new ToNode.Unsubscribe(List.of(partition - partition % 2)),
                     new ToNode.StatusQuery(6, true),
                     new ToNode.Ping(7)));

@@ -23,7 +23,7 @@ final class LyingPeerSubject implements Subject {
                                 .toList();
                     }
                 })
-                .play();
+                .play(input);
     }
 
     private static PeerMessage signed(PeerMessage message) {

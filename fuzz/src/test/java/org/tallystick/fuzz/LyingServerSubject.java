@@ -20,6 +20,6 @@ final class LyingServerSubject implements Subject {
                         return tampering.apply(answer);
                     }
                 })
-                .play();
+                .play(input);
     }
 }

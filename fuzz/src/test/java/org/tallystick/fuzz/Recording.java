@@ -3,6 +3,7 @@ package org.tallystick.fuzz;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.message.PeerMessage;
@@ -19,7 +20,8 @@ import org.tallystick.simulator.world.Founders;
 /** What passed through one member in an honest {@link Story}: the source of seeds, and the truth to judge lies by. */
 final class Recording implements Conduct {
     static final Founders FOUNDERS = Founders.of(Story.MEMBERS);
-    static final Recording HONEST = new Recording();
+    static final Recording HONEST = new Recording(Story::play);
+    static final Recording TRIMMED = new Recording(Story::playWithTrimming);
     private static final int SAMPLES_OF_A_KIND = 4;
 
     final List<PeerMessage> peerMessages = new ArrayList<>();
@@ -28,10 +30,13 @@ final class Recording implements Conduct {
     final List<Receipt> receipts;
     final Chronicle chronicle;
 
-    private Recording() {
+    private Recording(Consumer<Story> plot) {
         var story = new Story(this);
-        story.play();
-        receipts = story.publications.stream().map(Publication::receipt).toList();
+        plot.accept(story);
+        receipts = story.publications.stream()
+                .filter(Publication::isAcknowledged)
+                .map(Publication::receipt)
+                .toList();
         chronicle = story.exchange.stage().chronicle();
     }
 

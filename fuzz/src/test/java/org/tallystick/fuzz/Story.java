@@ -6,6 +6,7 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
@@ -37,6 +38,41 @@ final class Story {
         Founders founders = Founders.of(MEMBERS);
         return Envelope.sign(
                 founders.roster(), 0, SUSPECT, founders.nodeKeys(SUSPECT).signing(), statements);
+    }
+
+    /** An even number of edits chooses one plot, and an odd number the other. */
+    void play(byte[] input) {
+        if (input.length / Tampering.EDIT_BYTES % 2 == 0) {
+            playWithTrimming();
+        } else {
+            play();
+        }
+    }
+
+    /** A member is away while the log is trimmed, and so are a subscriber and a publisher's memory. */
+    void playWithTrimming() {
+        exchange.startAll();
+        var topics = new ArrayList<Topic>();
+        exchange.createTopic("brief", 2, new Retention(1000, Retention.UNLIMITED), 0, topics::add);
+        exchange.runUntil(() -> !topics.isEmpty());
+        Topic topic = topics.getFirst();
+        PublisherApp publisher = exchange.publisherAt(SUSPECT, true);
+        publishEverywhere(List.of(publisher), topic);
+        exchange.runUntilAppsAreDone();
+
+        exchange.member(RESTARTING).cutPower();
+        publishEverywhere(List.of(publisher), topic);
+        // The suspect's votes are needed for this, and it may withhold them.
+        exchange.reaches(
+                () -> exchange.stage().chronicle().trimmedOffsets(topic.partitionId(0)) >= 2, 15 * World.SECOND);
+        exchange.member(RESTARTING).start();
+        exchange.subscriberAt(SUSPECT, topic);
+        exchange.browseAt(SUSPECT, topic, 0);
+        publisher.restart();
+        publisher.resend(publications.getFirst());
+        publishEverywhere(List.of(publisher), topic);
+        exchange.runUntilAppsAreDone();
+        exchange.runUntilCaughtUp(exchange.honest());
     }
 
     void play() {

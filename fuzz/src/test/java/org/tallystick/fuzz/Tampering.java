@@ -66,10 +66,11 @@ final class Tampering<M extends Encodable> {
         }
     }
 
-    /** One edit for each kind of message, with the actions taken in turn. */
+    /** One edit for each kind of message, with the actions taken in turn, in each of the plots. */
     static List<byte[]> seeds() {
         return IntStream.range(1, KINDS)
                 .mapToObj(kind -> new byte[] {(byte) kind, 0, 40, (byte) kind, 0, 12, 1})
+                .flatMap(edit -> Stream.of(edit, Arrays.copyOf(edit, 2 * EDIT_BYTES)))
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import org.tallystick.transport.FramingSubject;
 enum Target {
     PEER_MESSAGES(PeerMessageSubject::new),
     CLIENT_MESSAGES(ClientMessageSubject::new),
+    CHECKPOINTS(CheckpointSubject::new),
     RECORDS(RecordSubject::new),
     JOURNAL(JournalSubject::new),
     INDEX(IndexSubject::new),
