@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -65,7 +66,7 @@ final class Story {
         // The suspect's votes are needed for this, and it may withhold them.
         exchange.reaches(
                 () -> exchange.stage().chronicle().trimmedOffsets(topic.partitionId(0)) >= 2, 15 * World.SECOND);
-        exchange.member(RESTARTING).start();
+        restartWithOnlyTheSuspectAsSource();
         exchange.subscriberAt(SUSPECT, topic);
         exchange.browseAt(SUSPECT, topic, 0);
         publisher.restart();
@@ -91,11 +92,21 @@ final class Story {
         publishEverywhere(publishers, topic);
         exchange.runFor(1500 * World.MILLISECOND);
 
-        exchange.member(RESTARTING).start();
+        restartWithOnlyTheSuspectAsSource();
         subscriber.restart();
         publishEverywhere(publishers, topic);
         exchange.runUntilAppsAreDone();
         exchange.runUntilCaughtUp(exchange.honest());
+    }
+
+    /** Otherwise an honest peer answers first, and the suspect's history is never put to the test. */
+    private void restartWithOnlyTheSuspectAsSource() {
+        World world = exchange.stage().world();
+        long untilMicros = world.nowMicros() + 3 * World.SECOND;
+        exchange.network()
+                .block((from, _, message) ->
+                        message instanceof HistoryReply && from.member() != SUSPECT && world.nowMicros() < untilMicros);
+        exchange.member(RESTARTING).start();
     }
 
     private void publishEverywhere(List<PublisherApp> publishers, Topic topic) {

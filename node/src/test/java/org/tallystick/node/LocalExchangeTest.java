@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.Succession;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -96,10 +97,7 @@ class LocalExchangeTest {
             app.publish(1, app.slice(partition, 0, "with room"));
 
             disk.leaveFree(reserve * 3 / 2);
-            exchange.await(
-                    1,
-                    "short of room",
-                    status -> status.counters().get("disk.refusing") instanceof Long flag && flag == 1);
+            exchange.await(1, "short of room", status -> isRefusing(status));
             try (RawLink link = app.connect(1)) {
                 link.send(new ToNode.Publish(List.of(app.slice(partition, 1, "short of room"))));
                 assertThat(link.await(ToClient.Refused.class).reason()).isEqualTo(Refusal.DISK_FULL);
@@ -119,11 +117,7 @@ class LocalExchangeTest {
 
             disk.makeRoom();
             exchange.await(
-                    1,
-                    "current and with room",
-                    status -> status.standing() == Standing.CURRENT
-                            && status.counters().get("disk.refusing") instanceof Long flag
-                            && flag == 0);
+                    1, "current and with room", status -> status.standing() == Standing.CURRENT && !isRefusing(status));
             assertThat(app.publish(1, app.slice(partition, 10, "with room again")))
                     .isEqualTo(10);
             assertThat(app.read(1, partition, 11)).hasSize(11);
@@ -150,6 +144,10 @@ class LocalExchangeTest {
             exchange.await(0, "cut off", status -> status.standing() == Standing.CUT_OFF);
             assertThat(app.read(0, partition, 1)).startsWith("kept");
         }
+    }
+
+    private static boolean isRefusing(NodeStatus status) {
+        return status.counters().getOrDefault("disk.refusing", 0L) == 1;
     }
 
     private static void awaitTopic(LocalExchange exchange, int member) {
