@@ -13,6 +13,9 @@ import org.tallystick.ledger.proof.SignedVote;
 
 /** The normal case: takes each proposed leaf through PREPARE, COMMIT and ATTEST to its certificate. */
 final class Ordering {
+    /** A whole pipeline, in case this replica is late in entering its view. */
+    private static final int MAX_LEAVES_OF_OTHER_VIEWS = Limits.MAX_RANGE_BATCHES / 2;
+
     private final Context context;
     private final Partitions partitions;
     private final Rounds rounds;
@@ -86,6 +89,10 @@ final class Ordering {
             return;
         }
         if (slot.partition == null) {
+            slot.isRejected = slot.isRejected || isOneTooMany(partition, slot);
+            if (slot.isRejected) {
+                return;
+            }
             slot.partition = partition;
             int position = partition.slots.size();
             while (position > 0 && partition.slots.get(position - 1).leaf.height() > slot.leaf.height()) {
@@ -94,6 +101,15 @@ final class Ordering {
             partition.slots.add(position, slot);
         }
         partition.markChanged();
+    }
+
+    /** Any member leads some view to come. Its leaves for those must not make each step of the present one costly. */
+    private static boolean isOneTooMany(Partition partition, Slot slot) {
+        return slot.leaf.view() != partition.view()
+                && partition.slots.stream()
+                                .filter(other -> other.round.proposer == slot.round.proposer)
+                                .count()
+                        >= MAX_LEAVES_OF_OTHER_VIEWS;
     }
 
     private void advance(Round round) {

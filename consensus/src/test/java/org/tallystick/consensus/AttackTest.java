@@ -2,11 +2,14 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -144,6 +147,37 @@ class AttackTest {
                         .head()
                         .nextOffset())
                 .isEqualTo(10);
+    }
+
+    @Test
+    void proposalsForViewsThatNeverComeDoNotSlowAnHonestLeadersPartition() {
+        group.createPartitions(MEMBERS);
+        int partition = 2;
+        long alone = bytesAllocatedInPublishing(partition, 0);
+        Submission slice =
+                group.firstSlices(LIAR, partition, IntStream.of(0), new byte[1]).getFirst();
+        var farAhead = new ChainHead(partition, 1_000, 0, 0, 0, group.roster.exchange());
+        Batch batch = Batch.after(farAhead, 0, 0, group.wallMillis(), 1, List.of(slice.slice()));
+
+        LongStream.iterate(1, view -> view + 1)
+                .filter(view -> Succession.leader(partition, view, MEMBERS) == LIAR)
+                .limit(Rounds.MAX_ROUNDS_PER_PROPOSER)
+                .forEach(view -> liar.deliver(0, new Proposal(List.of(new Proposal.Entry(view, batch, List.of())))));
+        group.runFor(SECOND);
+
+        // Allocation stands in for work, because it does not depend on the machine's speed.
+        assertThat(bytesAllocatedInPublishing(partition, 20)).isLessThan(3 * alone / 2);
+    }
+
+    private long bytesAllocatedInPublishing(int partition, int firstSequence) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (int sequence = firstSequence; sequence < firstSequence + 20; sequence++) {
+            long height = victim.height(partition);
+            group.submit(0, 0, sequence, List.of(partition), new byte[1]);
+            group.runUntil(() -> victim.height(partition) > height);
+        }
+        return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
     private Proposal firstProposal(int partition, byte[] record) {

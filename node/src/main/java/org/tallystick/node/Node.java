@@ -119,13 +119,13 @@ public final class Node implements AutoCloseable {
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
-        var clients = new ClientPort(clientLoops, serving, wiring, statistics);
+        int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
+        var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
         var effects = new NodeEffects(peers, disk, peerReads, readers, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
 
-        int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
-        listen("clients", config.clientListen(), address -> clients.listen(address, self, maxClients));
+        listen("clients", config.clientListen(), address -> clients.listen(address, self));
         outbound.start();
         scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);

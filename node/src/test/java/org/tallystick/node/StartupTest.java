@@ -9,7 +9,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +87,26 @@ class StartupTest {
 
         assertThat(app.connect(0).awaitClose()).hasMessageContaining("limit of 3 connections");
         assertThat(served).hasSize(3).allSatisfy(link -> link.await(ToClient.Pong.class));
+    }
+
+    @Test
+    void anotherMembersAppsCannotTakeEveryConnection() throws IOException {
+        configure("\"maxClients\": 8");
+        exchange.node(0).start();
+        exchange.await(0, "reachable", _ -> true);
+        var hog = new TestApp(files, 1);
+
+        List<RawLink> held = Stream.generate(() -> hog.connect(0))
+                .limit(12)
+                .filter(link -> link.trySend(new ToNode.Ping(1)))
+                .toList();
+
+        assertThat(held).hasSize(4);
+        for (int issuer : List.of(0, 2)) {
+            RawLink honest = new TestApp(files, issuer).connect(0);
+            honest.send(new ToNode.Ping(1));
+            honest.await(ToClient.Pong.class);
+        }
     }
 
     @Test

@@ -37,7 +37,11 @@ final class TestApp {
     private final Verifier verifier;
 
     TestApp(ExchangeFolder exchange) {
-        profile = exchange.issue(0, "test");
+        this(exchange, 0);
+    }
+
+    TestApp(ExchangeFolder exchange, int issuer) {
+        profile = exchange.issue(issuer, "test");
         identity = profile.identity();
         roster = profile.roster();
         verifier = new Verifier(roster, new SignatureCache(1024));

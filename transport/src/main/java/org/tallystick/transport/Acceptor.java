@@ -5,9 +5,9 @@ public interface Acceptor {
     /** Throws to refuse a genuine node or app that does not belong here. The reason is sent to it. */
     void check(Peer peer, int lane) throws TransportException;
 
-    /** How much the unfinished large frames of all the listener's connections may hold together. */
+    /** How much the unfinished large frames of one member's node and apps may hold together. */
     default long frameBudgetBytes() {
-        return Runtime.getRuntime().maxMemory() / 4;
+        return Runtime.getRuntime().maxMemory() / 16;
     }
 
     /** The loop that a connection should live on, which may be another transport's. */

@@ -35,21 +35,23 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
     private final SslHandler tls;
     private final Roster roster;
     private final Greeting greeting;
-    private final FrameDecoder decoder;
+    private final FrameBudgets budgets;
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+    /** Replaced once the other end is known, which is before any frame arrives. */
+    private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
+
     private long sliceLeftNanos = TIME_SLICE_NANOS;
     private boolean isHeldBack;
     private boolean hasGreeted;
     private @Nullable Peer peer;
     private @Nullable Future<?> deadline;
 
-    ChannelDriver(
-            Connection connection, SslHandler tls, Roster roster, Greeting greeting, AtomicLong frameBudgetBytes) {
+    ChannelDriver(Connection connection, SslHandler tls, Roster roster, Greeting greeting, FrameBudgets budgets) {
         this.connection = connection;
         this.tls = tls;
         this.roster = roster;
         this.greeting = greeting;
-        this.decoder = new FrameDecoder(frameBudgetBytes);
+        this.budgets = budgets;
     }
 
     /** Called on the loop, before the channel is active. */
@@ -79,6 +81,7 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
             Peer verified = TlsKey.verify(certificate, roster);
             greeting.onIdentified(connection, verified);
             peer = verified;
+            decoder = new FrameDecoder(budgets.of(verified));
         } catch (SSLPeerUnverifiedException e) {
             refuse(new TransportException(Reason.UNKNOWN_KEY, "no certificate was presented", e));
         } catch (TransportException e) {

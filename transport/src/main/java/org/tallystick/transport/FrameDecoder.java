@@ -9,7 +9,7 @@ import org.tallystick.transport.TransportException.Reason;
 
 /**
  * Cuts a byte stream into frames: a u32 length, then that many bytes. Memory is taken as bytes arrive, never on the
- * word of the length, and large unfinished frames draw on a budget that a listener's connections share.
+ * word of the length, and large unfinished frames draw on a budget that one member's connections share.
  */
 final class FrameDecoder {
     /** What each connection may hold without the budget, so that small frames pass even when it is spent. */

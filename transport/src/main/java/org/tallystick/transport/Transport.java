@@ -34,7 +34,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
@@ -132,7 +131,7 @@ public final class Transport implements AutoCloseable {
         var connection = new Connection(channel, loop, limits);
         loop.execute(() -> {
             loop.eventLoop.register(channel);
-            var unlimited = new AtomicLong(Long.MAX_VALUE);
+            var unlimited = new FrameBudgets(Long.MAX_VALUE);
             new ChannelDriver(
                             connection, tls.clientHandler(channel, certificate), greeting.roster(), greeting, unlimited)
                     .start();
@@ -156,7 +155,7 @@ public final class Transport implements AutoCloseable {
         contexts.add(context);
         var listener = new Listener(maxConnections);
         var greeting = new Greeting.Callee(acceptor, listener);
-        var frameBudget = new AtomicLong(acceptor.frameBudgetBytes());
+        var frameBudgets = new FrameBudgets(acceptor.frameBudgetBytes());
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -176,7 +175,7 @@ public final class Transport implements AutoCloseable {
                                         context.newHandler(channel.alloc()),
                                         self.roster(),
                                         greeting,
-                                        frameBudget)
+                                        frameBudgets)
                                 .start();
                     }
                 })

@@ -29,6 +29,7 @@ final class ClientConnection implements ConnectionHandler {
         this.port = port;
         this.connection = connection;
         app = ((Peer.App) connection.peer()).credential().app();
+        port.guests.onOpened(app);
         var link = new Link(port, connection, app);
         session = shard.open(app, link);
         requests = port.wiring.fromClient(app, this::serve, link.network);
@@ -48,6 +49,7 @@ final class ClientConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection closed, TransportException cause) {
         session.onClosed();
+        port.guests.onClosed(app);
         port.dropped.record("Dropped app " + app.name(), cause);
     }
 

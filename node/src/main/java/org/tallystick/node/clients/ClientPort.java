@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.Wiring;
@@ -31,15 +32,20 @@ public final class ClientPort implements Acceptor {
             new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
 
     final Wiring wiring;
+    final Guests guests;
     final Refusals dropped;
     final LongAdder bytesSent;
     final LongAdder bytesReceived;
+    private final int maxClients;
     private final Transport transport;
     private final Serving serving;
     private final Refusals refusals;
 
     /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
-    public ClientPort(Transport transport, Serving serving, Wiring wiring, Statistics statistics) {
+    public ClientPort(
+            Seat seat, int maxClients, Transport transport, Serving serving, Wiring wiring, Statistics statistics) {
+        this.maxClients = maxClients;
+        this.guests = new Guests(seat, maxClients);
         this.transport = transport;
         this.serving = serving;
         this.wiring = wiring;
@@ -55,15 +61,16 @@ public final class ClientPort implements Acceptor {
                 .toList();
     }
 
-    public Listener listen(InetSocketAddress address, Identity self, int maxClients) throws IOException {
+    public Listener listen(InetSocketAddress address, Identity self) throws IOException {
         return transport.listen(address, self, LIMITS, maxClients, this);
     }
 
     @Override
     public void check(Peer peer, int lane) throws TransportException {
-        if (!(peer instanceof Peer.App)) {
+        if (!(peer instanceof Peer.App app)) {
             throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
         }
+        guests.requireRoomFor(app.credential().app());
     }
 
     @Override
