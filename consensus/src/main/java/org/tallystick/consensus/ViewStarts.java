@@ -38,15 +38,12 @@ final class ViewStarts {
                 && (partition.hasForgotten || partition.leaderOf(report.view()) == context.self());
     }
 
+    /**
+     * The latest stands, not the highest. A report that was overtaken is repeated with its sender's next complaint, whereas
+     * one for an absurd view would silence its sender here for good, long after whatever ailed it was mended.
+     */
     void onReport(Partition partition, Signed<Statement.Report> report) {
-        partition
-                .ballots()
-                .reports
-                .merge(
-                        report.signer(),
-                        report,
-                        (old, fresh) ->
-                                old.statement().view() > fresh.statement().view() ? old : fresh);
+        partition.ballots().reports.put(report.signer(), report);
         partition.markChanged();
     }
 

@@ -22,6 +22,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.wire.Refusal;
 
@@ -169,6 +170,26 @@ class AttackTest {
         assertThat(bytesAllocatedInPublishing(partition, 20)).isLessThan(3 * alone / 2);
     }
 
+    @Test
+    void membersThatHaveStoppedLyingCountAgainInALeaderChange() {
+        group.createPartitions(MEMBERS);
+        int partition = 2;
+        var noLock = new Leaf(
+                partition,
+                0,
+                0,
+                ChainHead.genesis(group.roster.exchange(), partition).hash());
+        for (long view = 1_000_000; view < 1_000_000 + MEMBERS; view++) {
+            liar.lie(new Statement.Report(view, noLock, List.of()));
+            group.hosts.get(6).lie(new Statement.Report(view, noLock, List.of()));
+        }
+        group.runFor(10 * SECOND);
+
+        group.hosts.get(partition).isUp = false;
+
+        assertThat(publishThroughTheVictim(partition)).isLessThan(2 * SECOND);
+    }
+
     private long bytesAllocatedInPublishing(int partition, int firstSequence) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
@@ -193,9 +214,10 @@ class AttackTest {
         return new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.admission()))));
     }
 
-    private void publishThroughTheVictim(int partition) {
+    /** Returns how long it took. */
+    private long publishThroughTheVictim(int partition) {
         long before = victim.height(partition);
         group.submit(0, 0, 0, List.of(partition), new byte[1]);
-        group.runUntil(() -> victim.height(partition) > before);
+        return group.runUntil(() -> victim.height(partition) > before);
     }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.Switchboard;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
@@ -16,7 +17,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 
-/** Censors, equivocates and tampers between a node and its peers. Heartbeats are never touched. Thread-safe. */
+/** Censors, equivocates, tampers and feigns staleness between a node and its peers. Heartbeats stay healthy. Thread-safe. */
 public final class PeerLies {
     private final Liar liar;
     private final Forger forger;
@@ -62,12 +63,26 @@ public final class PeerLies {
         return switch (message) {
             case Proposal proposal when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, proposal);
             case Envelope envelope when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, envelope);
+            case Heartbeat heartbeat when switches.isOn(Fault.STALE) -> withoutNews(heartbeat);
+            case HistoryReply reply
+            when switches.isOn(Fault.STALE) && !reply.ranges().isEmpty() -> {
+                switches.fire(Fault.STALE, 1);
+                yield new HistoryReply(reply.id(), List.of());
+            }
             case HistoryReply reply
             when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
             case LockChain chain
             when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
             default -> message;
         };
+    }
+
+    /** A peer that believes this survey thinks that it has caught up. Only a survey counts: the rest answer nobody. */
+    private Heartbeat withoutNews(Heartbeat truth) {
+        liar.switches()
+                .fire(Fault.STALE, truth.survey() != null && !truth.heights().isEmpty() ? 1 : 0);
+        return new Heartbeat(
+                truth.boot(), truth.number(), truth.fitToLead(), truth.wantsSurvey(), truth.survey(), List.of());
     }
 
     private @Nullable PeerMessage tampered(HistoryReply reply) {
