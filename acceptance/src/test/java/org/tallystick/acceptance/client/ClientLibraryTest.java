@@ -2,6 +2,7 @@ package org.tallystick.acceptance.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,14 +26,20 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Extension;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.node.local.LocalExchange;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -141,6 +148,78 @@ class ClientLibraryTest {
             assertThat(poll(subscriber, 1)).extracting(Message::offset).containsExactly(1_999L);
             subscriber.seek(Position.decode(saved));
             assertThat(poll(subscriber, 1).get(0).text()).isEqualTo(("m" + read).repeat(50));
+        }
+    }
+
+    @Test
+    void afterTrimmingAPollReportsTheGapOnceAndAResendIsNotLoggedAgain() throws InterruptedException {
+        var partition = new TopicPartition("brief", 0);
+        try (TallyClient client = runtime.connect(exchange.folder().issue(0, "brief"), ClientOptions.DEFAULT)) {
+            client.createTopic("brief", 1, new Retention(Retention.UNLIMITED, Limits.KIB))
+                    .join();
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+            OutgoingMessage message = OutgoingMessage.of("brief", new byte[600]).withPartition(0);
+            Receipt last = publisher.send(message).join();
+            while (publisher
+                    .send(message.withSequence(0))
+                    .handle((receipt, error) -> error == null)
+                    .join()) {
+                last = publisher.send(message).join();
+                Thread.sleep(100);
+            }
+            assertThat(failureOf(publisher.send(message.withSequence(0)))).isEqualTo(Failure.RECEIPT_EXPIRED);
+            assertThat(publisher.send(message).join().offset()).isEqualTo(last.offset() + 1);
+
+            Subscriber subscriber = client.newSubscriber();
+            subscriber.seek(partition, Start.beginning());
+            Gap gap = catchThrowableOfType(ClientException.class, () -> poll(subscriber, 1))
+                    .gap()
+                    .orElseThrow();
+            assertThat(gap.fromOffset()).isZero();
+            assertThat(subscriber.position(partition)).contains(gap.resumeAt());
+            // The last publish may move the trim point once more.
+            long next;
+            try {
+                next = poll(subscriber, 1).get(0).offset();
+            } catch (ClientException another) {
+                next = another.gap().orElseThrow().fromOffset();
+            }
+            assertThat(next).isEqualTo(gap.toOffset());
+        }
+    }
+
+    @Test
+    void aReaderSeeksByTimeAndProvesThatACheckpointExtendsItsPosition()
+            throws InterruptedException, InvalidProofException {
+        var partition = new TopicPartition("dated", 0);
+        try (TallyClient client = runtime.connect(exchange.folder().issue(0, "dated"), ClientOptions.DEFAULT)) {
+            // A checkpoint is due after a sixteenth of this, and nothing is trimmed before all of it.
+            client.createTopic("dated", 1, new Retention(Retention.UNLIMITED, Limits.MIB))
+                    .join();
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+            var receipts = new ArrayList<Receipt>();
+            for (int i = 0; i < 8; i++) {
+                receipts.add(publisher
+                        .send(OutgoingMessage.of("dated", new byte[20_000]))
+                        .join());
+            }
+            long timeMillis = receipts.get(3).timeMillis();
+            Subscriber subscriber = client.newSubscriber();
+            subscriber.seek(partition, Start.time(timeMillis));
+            Message found = poll(subscriber, 1).get(0);
+            assertThat(found.offset())
+                    .isEqualTo(receipts.stream()
+                            .filter(receipt -> receipt.timeMillis() < timeMillis)
+                            .count());
+
+            Extension extension;
+            while ((extension = client.proveExtension(found.positionAfter())
+                            .exceptionally(notYet -> null)
+                            .join())
+                    == null) {
+                Thread.sleep(100);
+            }
+            extension.verify(client.roster());
         }
     }
 

@@ -1,0 +1,36 @@
+# Catching up in the client
+
+**Problem.** A subscriber should verify history at half the speed at which one core runs SHA-256. History is mostly batches of one
+1 KB message, and each takes four hashes and some twenty objects. With everything on the client's one network thread it reached
+about an eighth.
+
+**Method.** A throw-away server in the same process served 995 MB of ready-made ranges (96 batches each) over TLS, to a handler that
+reads every value. Other work kept the machine's load between 55 and 110 on 32 cores, and SHA-256 ran at 1,000 to 1,700 MB/s. The
+rows were measured minutes apart, so only large differences mean anything. The network thread is the serial part, so its
+throughput per CPU second is the ceiling.
+
+| Variant | MB/s | MB per CPU second of the network thread |
+|---|---|---|
+| Everything on the network thread | 151 to 155 | 166 |
+| Large frames decoded, hashed and pre-checked on helper threads | 239 to 244 | 394 to 421 |
+| Records handed out as read-only views | 254 to 294 | 322 to 329 |
+| The same with ordinary views | 244 to 321 | 372 to 450 |
+| No copy of the frame, a larger signature cache, a window of up to 16 MiB | 446 to 448 | 512 to 561 |
+| The same, fetched in stripes from three members | 236 to 298 | 394 to 455 |
+
+**Decisions.**
+
+- The helpers only warm the signature cache. The engine still verifies everything, stays single-threaded, and is what the simulator runs.
+- The profile showed a tenth of the network thread checking signatures again: 160 waiting signatures do not survive in a direct-mapped
+  cache of 256. The cache grows when the queue is deep, so that idle clients stay small.
+- Read-only buffers seemed to cost more than the copy that they saved, probably by giving `ByteReader` a third buffer class. They went.
+- Stripes were *slower* than one subscription against this server, which has no disk and keeps the window full. They are there for
+  what it does not model: a real node reads one range of a partition at a time, and one member's link or disk may be the limit. That
+  gain has not been measured. They start only at a backlog of 64 MiB in one partition.
+
+**Seeking needs no new proof.** The client asks where an offset or time lies, and subscribes one batch earlier. That batch shows that
+nothing was skipped. If it is trimmed, the member has to prove that instead, and the proof says whether there is a gap.
+
+**A wrong guess.** The first test for withholding gave a member 3 s to advance the very partition in question. But nodes serve returning
+subscribers behind live traffic, and partitions take turns, so honest members would have been left. A subscriber with a backlog now
+allows 15 s, and counts progress in any partition that is behind.
