@@ -56,9 +56,13 @@ class RetentionTest {
         var traffic = new Traffic(
                 partition -> partition == BRIEF ? new Retention(2000, Retention.UNLIMITED) : Retention.FOREVER);
         Store store = machine.run(List.of(traffic.createTopics(2, 1)));
-        flow(store, traffic, 60, 25, 25);
+        flow(store, traffic, 4, 25, 25);
+        BatchLocation archived = store.locate(LASTING, 1).orElseThrow();
+        flow(store, traffic, 56, 25, 25);
         flow(store, traffic, 20, 0, 0);
 
+        assertThat(archived.file()).startsWith("history-");
+        assertThat(store.locate(LASTING, 1)).as("it never had to be moved").contains(archived);
         assertThat(keptMessages(store, BRIEF)).isZero();
         assertThat(keptMessages(store, LASTING)).isEqualTo(1500);
         assertThat(machine.bytesIn("history-")).isLessThan(1500 * 1500);

@@ -178,7 +178,7 @@ public final class StoreBenchmark {
                             .header()
                             .firstOffset();
         }
-        System.out.printf("readable payload %d MiB; on disk %s%n", 20 * messages * PAYLOAD_BYTES >> 20, mib);
+        System.out.printf("readable payload %d MiB; on disk %s%n", 20 * messages * PAYLOAD_BYTES / Limits.MIB, mib);
     }
 
     private static void read(Store store, int threads, int seconds) throws InterruptedException {

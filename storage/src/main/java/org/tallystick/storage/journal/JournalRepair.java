@@ -1,7 +1,7 @@
 package org.tallystick.storage.journal;
 
 import java.io.IOException;
-import java.util.TreeMap;
+import java.util.NavigableMap;
 import org.tallystick.storage.device.Disk;
 
 /** The changes that recovery makes to the files. Each can be interrupted and done again. */
@@ -51,7 +51,7 @@ public final class JournalRepair {
         if (isLossMarked()) {
             setAsideAfter(segment);
         }
-        TreeMap<Integer, Long> sizes = Segments.sizes(disk);
+        NavigableMap<Integer, Long> sizes = Segments.sizes(disk);
         for (int needed = segment; needed <= segment + 1; needed++) {
             if (sizes.putIfAbsent(needed, 0L) == null) {
                 disk.create(Segments.name(needed));

@@ -2,8 +2,8 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -19,7 +19,7 @@ public final class JournalScanner {
 
     private final Disk disk;
     private final long salt;
-    private final TreeMap<Integer, Long> sizes;
+    private final NavigableMap<Integer, Long> sizes;
 
     public JournalScanner(Disk disk, Stamp stamp) throws IOException {
         this.disk = disk;

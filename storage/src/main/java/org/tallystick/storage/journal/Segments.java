@@ -2,6 +2,7 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
@@ -37,7 +38,7 @@ public final class Segments {
     }
 
     /** The size of each segment that exists, by number. */
-    static TreeMap<Integer, Long> sizes(Disk disk) throws IOException {
+    static NavigableMap<Integer, Long> sizes(Disk disk) throws IOException {
         var sizes = new TreeMap<Integer, Long>();
         for (long segment : NAMES.list(disk)) {
             sizes.put(Math.toIntExact(segment), disk.size(NAMES.name(segment)));

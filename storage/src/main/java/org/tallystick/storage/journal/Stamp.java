@@ -3,7 +3,7 @@ package org.tallystick.storage.journal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.random.RandomGenerator;
 import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
@@ -52,7 +52,7 @@ public record Stamp(Digest exchange, int group, int member, long salt) {
     }
 
     private static Stamp create(Disk disk, Stamp stamp) throws IOException {
-        TreeMap<Integer, Long> segments = Segments.sizes(disk);
+        NavigableMap<Integer, Long> segments = Segments.sizes(disk);
         if (segments.values().stream().anyMatch(size -> size > 0)) {
             throw unknownOwner(disk, "is missing");
         }
