@@ -133,9 +133,9 @@ final class ViewChanges {
     private void ask(Partition partition, long view, boolean blames) {
         Ballots ballots = partition.ballots();
         Ballots.Ask own = ballots.ownAsk;
+        // Within a period an ask only gets stronger. Two plans that took turns would each set off the other, for ever.
         boolean isSaid = own != null
-                && own.supports(view)
-                && (own.blames() || !blames)
+                && (own.blames() == blames ? own.view() >= view : own.blames())
                 && context.since(own.at()) < periodMicros;
         if (partition.maySpeak() && !isSaid) {
             ballots.ownAsk = new Ballots.Ask(view, blames, context.now);

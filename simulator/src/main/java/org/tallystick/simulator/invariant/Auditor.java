@@ -186,7 +186,7 @@ public final class Auditor {
                 requireSynced(member, disk.counter() >= progress.counter(), statement);
                 highestCounterSent[member] = progress.counter();
             }
-            case Statement.AskView _ -> {}
+            case Statement.AskView ask -> votesOf(ask.partition()).onAsk(member);
         }
     }
 

@@ -50,6 +50,8 @@ public enum Invariant {
     EXPIRED_DATA_GOES,
     /** Once faults stop, the scrub finds rotten history, and peers supply a good copy. */
     ROT_IS_REPAIRED,
+    /** Whatever others say, an honest member asks for views at a bounded rate. */
+    NO_STORM_OF_ASKS,
     /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */
     HONEST_MEMBERS_ARE_BELIEVED,
     /** No input stops an honest node or client, or makes it spin. */

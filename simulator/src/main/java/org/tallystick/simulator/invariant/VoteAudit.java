@@ -21,6 +21,9 @@ import org.tallystick.simulator.world.World;
 
 /** Checks the honest members' statements about one partition. Liars are taken to have voted for everything. */
 final class VoteAudit {
+    /** For one partition. A healthy member needs a handful. */
+    private static final int MAX_ASKS_A_SECOND = 100;
+
     /** One member's highest vote in each phase and view. Its other votes there are for ancestors of these. */
     private static final class Voter {
         final Map<Long, Leaf> prepared = new HashMap<>();
@@ -33,6 +36,8 @@ final class VoteAudit {
         Leaf lockOwed;
 
         long reportedView;
+ long askingSecond;
+ int asks;
     }
 
     private final Cast cast;
@@ -146,6 +151,14 @@ final class VoteAudit {
                 chronicle.areOnOneChain(earlier, leaf),
                 () -> describe(member, phase, leaf) + " after " + Describe.leaf(earlier));
         return leaf.height() > earlier.height() ? leaf : earlier;
+    }
+
+    void onAsk(int member) {
+        Voter voter = voters.get(member);
+        long second = world.nowMicros() / World.SECOND;
+        voter.asks = second == voter.askingSecond ? voter.asks + 1 : 1;
+        voter.askingSecond = second;
+        Invariant.NO_STORM_OF_ASKS.require(voter.asks <= MAX_ASKS_A_SECOND, () -> cast.nameOf(member) + " asks without end");
     }
 
     void onReport(int member, Statement.Report report) {
