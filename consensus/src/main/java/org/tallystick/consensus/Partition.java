@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -165,6 +166,9 @@ final class Partition {
         if (leaf.height() > committedHeight) {
             committedHeight = leaf.height();
             context.outbox.record(new JournalRecord.Committed(leaf));
+            if (id == Catalog.GOVERNANCE_PARTITION) {
+                context.effects.governanceCommitted(committedHeight);
+            }
         }
     }
 

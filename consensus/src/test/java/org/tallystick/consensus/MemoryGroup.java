@@ -295,6 +295,9 @@ final class MemoryGroup {
         }
 
         @Override
+        public void governanceCommitted(long height) {}
+
+        @Override
         public void standingChanged(Standing standing) {}
 
         @Override

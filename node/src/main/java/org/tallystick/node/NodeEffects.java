@@ -61,6 +61,11 @@ record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Reade
     }
 
     @Override
+    public void governanceCommitted(long height) {
+        serving.governanceCommitted(height);
+    }
+
+    @Override
     public void standingChanged(Standing standing) {
         switch (standing) {
             case CURRENT -> LOG.info("This node is current: it has caught up with a quorum.");

@@ -64,6 +64,9 @@ public final class Serving {
         }
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(heights::add));
         for (RecoveredPartition partition : recovered.partitions()) {
+            if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
+                governanceCommitted(partition.committed().height());
+            }
             ChainHead certified = partition.certified();
             if (certified != null) {
                 heights.raise(partition.partition(), certified.height());
@@ -95,6 +98,11 @@ public final class Serving {
                 }
             }
         }
+    }
+
+    /** See {@link Effects#governanceCommitted}. */
+    public void governanceCommitted(long height) {
+        notice(shard -> shard.committedGovernanceHeight = height);
     }
 
     /** See {@link Effects#passed}. */

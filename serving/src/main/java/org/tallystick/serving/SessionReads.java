@@ -42,7 +42,7 @@ final class SessionReads {
             onFailure.accept(problem);
             return;
         }
-        long height = shard.heights.of(partition);
+        long height = shard.heightOwed(partition);
         int standingChanges = shard.standingChanges;
         prompt.add(
                 partition,

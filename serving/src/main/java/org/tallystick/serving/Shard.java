@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
@@ -35,6 +36,7 @@ public final class Shard {
     final Acknowledgements acknowledgements;
     Heights heights;
     Standing standing = Standing.CATCHING_UP;
+    long committedGovernanceHeight;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
 
@@ -119,6 +121,15 @@ public final class Shard {
         }
         heights = latest;
         standing = present;
+    }
+
+    /**
+     * The height that an answer must cover. A topic may have been acknowledged elsewhere before its certificate is here.
+     * Any quorum holds an honest member that attested it, and that member waits, so no quorum denies such a topic.
+     */
+    long heightOwed(int partition) {
+        return Math.max(
+                heights.of(partition), partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
     }
 
     /** P7: a node that is catching up says nothing about the log. */

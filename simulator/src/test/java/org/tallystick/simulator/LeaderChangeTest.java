@@ -19,6 +19,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.Milestone;
 
 class LeaderChangeTest extends Story {
@@ -116,6 +117,41 @@ class LeaderChangeTest extends Story {
         publishAndWait("release");
 
         assertHappened(Lie.PROPOSAL_WITHHELD, Lie.LEADERSHIP_PASSED_AMONG_LIARS);
+    }
+
+    /** Found by random seeds, as a leader that asked for two views by turns until its memory ran out. */
+    @Test
+    void aLeaderThatWantsOneViewWhileOthersWantAnotherDoesNotAskWithoutEnd() {
+        publishAndWait("first");
+        exchange.runFor(2 * SECOND);
+        member(NORTH_PORT).cutPower();
+        member(NORTH_PORT).start();
+        exchange.runUntilCaughtUp(members(NORTH_PORT));
+        Runnable lift = exchange.network()
+                .block((from, _, message) -> from.member() == NORTH_PORT && message instanceof Envelope);
+        List<Statement.AskView> asks = statementsOf(NORTH_PORT, Statement.AskView.class);
+
+        Publication second = publish("second");
+        exchange.runUntil(() -> !asks.isEmpty());
+        // Stands in for three members that have heard a Rejoin while they thought the leader unfit.
+        members(SOUTH_PORT, EAST_BANK, WEST_BANK)
+                .forEach(machine -> say(machine, new Statement.AskView(RELEASES, 1, false)));
+        exchange.runFor(SECOND / 2);
+        lift.run();
+
+        assertThat(asks).hasSizeLessThan(5);
+        exchange.runUntil(second::isAcknowledged);
+    }
+
+    private void say(Machine machine, Statement statement) {
+        Founders founders = exchange.stage().founders();
+        Envelope envelope = Envelope.sign(
+                founders.roster(),
+                0,
+                machine.member(),
+                founders.nodeKeys(machine.member()).signing(),
+                List.of(statement));
+        exchange.network().send(machine, List.of(NORTH_PORT), envelope.encode());
     }
 
     @Test

@@ -7,6 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.client.model.Message;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
@@ -80,6 +84,25 @@ class LyingHomeTest extends Story {
         assertThat(exchange.count(Milestone.MESSAGE_ACKNOWLEDGED)).isEqualTo(4);
         assertThat(first.receipt().offset()).isZero();
         assertThat(readAt(EAST_BANK)).containsExactly("first", "second", "third");
+    }
+
+    /** Found by random seeds: a quorum that had attested the topic, but lacked its certificate, said "no such topic". */
+    @Test
+    void aTopicThatOnlyOneMemberHasSeenCertifiedIsNotDenied() {
+        Runnable liftVotes = loseVotes(Phase.ATTEST, exchange.machines().subList(1, 7));
+        Runnable liftHistory = exchange.network().block((_, _, message) -> message instanceof HistoryReply);
+        var created = new ArrayList<Topic>();
+        exchange.createTopic("fresh", 1, CUSTOMS, created::add);
+        exchange.runUntil(() -> !created.isEmpty());
+        member(CUSTOMS).setHiddenFromApps(true);
+
+        Publication first = exchange.publisherAt(EAST_BANK, true).publish(created.getFirst(), 0, "first", 10);
+        exchange.runFor(SECOND / 2);
+        assertThat(member(EAST_BANK).height(Catalog.GOVERNANCE_PARTITION)).isEqualTo(1);
+        liftVotes.run();
+        liftHistory.run();
+
+        exchange.runUntil(first::isAcknowledged);
     }
 
     @Test

@@ -36,8 +36,8 @@ final class VoteAudit {
         Leaf lockOwed;
 
         long reportedView;
- long askingSecond;
- int asks;
+        long askingSecond;
+        int asks;
     }
 
     private final Cast cast;
@@ -158,7 +158,8 @@ final class VoteAudit {
         long second = world.nowMicros() / World.SECOND;
         voter.asks = second == voter.askingSecond ? voter.asks + 1 : 1;
         voter.askingSecond = second;
-        Invariant.NO_STORM_OF_ASKS.require(voter.asks <= MAX_ASKS_A_SECOND, () -> cast.nameOf(member) + " asks without end");
+        Invariant.NO_STORM_OF_ASKS.require(
+                voter.asks <= MAX_ASKS_A_SECOND, () -> cast.nameOf(member) + " asks without end");
     }
 
     void onReport(int member, Statement.Report report) {

@@ -239,6 +239,11 @@ final class NodeProcess implements Effects {
     }
 
     @Override
+    public void governanceCommitted(long height) {
+        serving.governanceCommitted(height);
+    }
+
+    @Override
     public void standingChanged(Standing changed) {
         standing = changed;
         world.trace(machine, () -> "is " + changed);

@@ -24,6 +24,7 @@ final class Upkeep {
     private final Stage stage;
     private final Machine machine;
     private final Store store;
+    private long firstScrubRound = -1;
     private long scrubRounds;
 
     Upkeep(Stage stage, Machine machine, Store store) {
@@ -35,7 +36,10 @@ final class Upkeep {
     /** Returns what to ask some peer, if anything is damaged. */
     Optional<HistoryQuery> step() {
         store.diskSpace();
-        scrubRounds = store.scrub(SCRUB_STEP_BYTES).rounds();
+        // The store's own count goes on across restarts.
+        long round = store.scrub(SCRUB_STEP_BYTES).rounds();
+        firstScrubRound = firstScrubRound < 0 ? round : firstScrubRound;
+        scrubRounds = round - firstScrubRound;
         List<Height> damage = store.damage();
         if (damage.isEmpty()) {
             return Optional.empty();
