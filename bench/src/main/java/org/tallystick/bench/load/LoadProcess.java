@@ -167,7 +167,9 @@ public final class LoadProcess {
             running.forEach(driver -> driver.getNow(null));
         }
         running.forEach(CompletableFuture::join);
-        return seen.result(clock, lateness(), seconds);
+        // Closed first, so that the result is no older than the history.
+seen.close();
+return seen.result(clock, lateness(), seconds);
     }
 
     private List<String> lateness() {

@@ -56,7 +56,8 @@ final class Observations implements AutoCloseable {
         return chainHash == null ? 0 : Fingerprint.of(chainHash);
     }
 
-    void sawOffset(int partition, long offset) {
+    /** Call before writing to the history, so that the read-back covers all that the history holds. */
+void sawOffset(int partition, long offset) {
         if (ends.get(partition) <= offset) {
             ends.accumulateAndGet(partition, offset + 1, Math::max);
         }

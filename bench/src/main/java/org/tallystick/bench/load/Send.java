@@ -46,10 +46,12 @@ final class Send implements Publisher.Outcome {
     @Override
     public void acknowledged(long loggedSequence, long offset, byte @Nullable [] chainHash) {
         long now = driver.clock.micros();
-        Observations seen = driver.seen;
+        if (now >= driver.clock.endMicros()) { return; }
+Observations seen = driver.seen;
+seen.sawOffset(message.partition(), offset);
         seen.history.acknowledged(
                 recorded, offset, Observations.fingerprint(chainHash), driver.clock.epochMillisAt(now));
-        seen.sawOffset(message.partition(), offset);
+        
         if (isResend) {
             seen.resendsAcknowledged.increment();
         } else {
