@@ -1,5 +1,6 @@
 package org.tallystick.bench.backlog;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -81,8 +82,8 @@ final class BacklogWriter {
     }
 
     static void write(ExchangeFolder exchange, int partitions, long messages) {
-        try (Store store =
-                DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), System.err::println)) {
+        Consumer<String> notes = System.err::println;
+try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
             byte[] command = new CreateTopic(TOPIC, partitions).encode();
             writer.certify(List.of(List.of(writer.batch(Catalog.GOVERNANCE_PARTITION, 0, command))));

@@ -168,8 +168,8 @@ public final class LoadProcess {
         }
         running.forEach(CompletableFuture::join);
         // Closed first, so that the result is no older than the history.
-seen.close();
-return seen.result(clock, lateness(), seconds);
+        seen.close();
+        return seen.result(clock, lateness(), seconds);
     }
 
     private List<String> lateness() {

@@ -57,7 +57,7 @@ final class Observations implements AutoCloseable {
     }
 
     /** Call before writing to the history, so that the read-back covers all that the history holds. */
-void sawOffset(int partition, long offset) {
+    void sawOffset(int partition, long offset) {
         if (ends.get(partition) <= offset) {
             ends.accumulateAndGet(partition, offset + 1, Math::max);
         }

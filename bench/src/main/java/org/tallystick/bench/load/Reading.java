@@ -50,11 +50,13 @@ final class Reading implements Subscriber.Listener {
     @Override
     public void delivered(Subscriber.Delivery delivery) {
         long now = clock.join().micros();
-if (now >= clock.join().endMicros()) { return; }
-seen.sawOffset(delivery.partition(), delivery.offset());
+        if (now >= clock.join().endMicros()) {
+            return;
+        }
+        seen.sawOffset(delivery.partition(), delivery.offset());
         seen.history.accepted(
                 plan.index(), recorded(delivery), delivery.offset(), Observations.fingerprint(delivery.chainHash()));
-        
+
         seen.received.increment();
         // Bytes that nobody published have no latency. The checker will find them in the history.
         Payload.Stamp stamp = new Payload(delivery.key(), delivery.value()).stamp();
@@ -77,8 +79,10 @@ seen.sawOffset(delivery.partition(), delivery.offset());
 
     @Override
     public void gap(int partition, long from, long to) {
-        if (clock.join().isOver()) { return; }
-seen.history.gapReported(plan.index(), partition, to, System.currentTimeMillis());
+        if (clock.join().isOver()) {
+            return;
+        }
+        seen.history.gapReported(plan.index(), partition, to, System.currentTimeMillis());
         seen.received.add(to - from);
         seen.gap(new LoadResult.Gap(
                 plan.index(), partition, to - from, clock.join().micros()));

@@ -46,12 +46,14 @@ final class Send implements Publisher.Outcome {
     @Override
     public void acknowledged(long loggedSequence, long offset, byte @Nullable [] chainHash) {
         long now = driver.clock.micros();
-        if (now >= driver.clock.endMicros()) { return; }
-Observations seen = driver.seen;
-seen.sawOffset(message.partition(), offset);
+        if (now >= driver.clock.endMicros()) {
+            return;
+        }
+        Observations seen = driver.seen;
+        seen.sawOffset(message.partition(), offset);
         seen.history.acknowledged(
                 recorded, offset, Observations.fingerprint(chainHash), driver.clock.epochMillisAt(now));
-        
+
         if (isResend) {
             seen.resendsAcknowledged.increment();
         } else {
