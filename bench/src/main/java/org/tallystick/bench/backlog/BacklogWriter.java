@@ -1,6 +1,5 @@
 package org.tallystick.bench.backlog;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.bench.schedule.Message;
 import org.tallystick.bench.schedule.Payload;
@@ -83,7 +83,7 @@ final class BacklogWriter {
 
     static void write(ExchangeFolder exchange, int partitions, long messages) {
         Consumer<String> notes = System.err::println;
-try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
+        try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
             byte[] command = new CreateTopic(TOPIC, partitions).encode();
             writer.certify(List.of(List.of(writer.batch(Catalog.GOVERNANCE_PARTITION, 0, command))));

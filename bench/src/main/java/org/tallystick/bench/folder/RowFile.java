@@ -63,7 +63,7 @@ public final class RowFile implements AutoCloseable {
 
     private synchronized void flush(ByteBuffer buffer) {
         try {
-            file.write(buffer.array(), 0, buffer.position());
+            file.write(buffer.array(), buffer.arrayOffset(), buffer.position());
         } catch (IOException e) {
             // The caller is a library's callback, which would swallow this. close() reports it.
             failure = e;

@@ -65,6 +65,11 @@ public final class TextSummary {
 
     static List<String> warnings(Report report) {
         var warnings = new ArrayList<>(report.problems());
+        Report.Totals totals = report.summary().totals();
+        if (totals.failed() + totals.undelivered() > 0) {
+            warnings.add("Not every message arrived: %s failed, and %s deliveries are missing."
+                    .formatted(count(totals.failed()), count(totals.undelivered())));
+        }
         if (report.generator().bottleneck()) {
             warnings.add("The generator was a bottleneck: "
                     + String.join("; ", report.generator().reasons()) + ".");

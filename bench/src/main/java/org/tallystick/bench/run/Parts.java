@@ -135,7 +135,8 @@ abstract class Parts {
             throws IOException {
         long epochMicros = epochSeconds * 1_000_000;
         if (epochMicros < RunClock.epochMicrosNow()) {
-            throw new IllegalArgumentException("That time has passed. Try: --at $(( $(date +%s) + 30 ))");
+            throw new IllegalArgumentException("That time has passed. Half a minute from now is --at "
+                    + (Instant.now().getEpochSecond() + 30));
         }
         RunFolder folder = dir.folder();
         System.out.println(folder.plan().name() + " starts at " + Instant.ofEpochSecond(epochSeconds));

@@ -12,6 +12,7 @@ final class Progress {
     private String phase = "";
     private long printedNanos;
 
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
     Progress() {
         Console console = System.console();
         isTerminal = console != null && console.isTerminal();

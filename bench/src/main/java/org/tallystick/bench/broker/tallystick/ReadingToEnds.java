@@ -10,7 +10,7 @@ import org.tallystick.bench.broker.Subscriber;
 /** Passes messages on, and knows when every partition has been read up to a given offset. Thread-safe. */
 final class ReadingToEnds implements Subscriber.Listener {
     /** Long, because a member that was wiped near the end answers nothing until it has fetched the whole log. */
-    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final long[] ends;
     private final Subscriber.Listener next;
