@@ -52,6 +52,17 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("log.index.size.max.bytes", MIB);
         settings.put("num.replica.fetchers", isWide() ? 8 : 2);
         settings.put("socket.listen.backlog.size", 4096);
+        // Kafka deletes whole segments. With thousands of partitions, several segments each would exceed the open
+        // files.
+        if (workload.retention() != null && !isWide()) {
+            long millis = Math.round(workload.retention() * 1_000);
+            settings.put("log.retention.ms", millis);
+            settings.put("log.roll.ms", Math.max(1_000, millis / 2));
+            settings.put("log.roll.jitter.ms", millis / 8);
+            settings.put("log.retention.check.interval.ms", 2_000);
+            settings.put("log.segment.delete.delay.ms", 1_000);
+            settings.put("log.initial.task.delay.ms", 1_000);
+        }
         if (syncs) {
             settings.put("log.flush.interval.messages", 1);
             settings.put("num.io.threads", 32);
@@ -92,7 +103,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("key.deserializer", ByteArrayDeserializer.class);
         settings.put("value.deserializer", ByteArrayDeserializer.class);
         settings.put("enable.auto.commit", false);
-        settings.put("auto.offset.reset", "earliest");
+        settings.put("auto.offset.reset", "none");
         settings.put("max.poll.records", 5_000);
         return settings;
     }

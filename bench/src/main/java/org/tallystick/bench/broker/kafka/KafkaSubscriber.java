@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.tallystick.bench.broker.Subscriber;
 
@@ -102,11 +103,26 @@ final class KafkaSubscriber implements Subscriber {
                 if (isStalled) {
                     rest();
                 } else {
-                    deliver(consumer.poll(POLL));
+                    poll(consumer);
                 }
             }
         } finally {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
+        }
+    }
+
+    private void poll(KafkaConsumer<byte[], byte[]> consumer) {
+        try {
+            deliver(consumer.poll(POLL));
+        } catch (OffsetOutOfRangeException e) {
+            consumer.beginningOffsets(e.partitions()).forEach((partition, start) -> {
+                int index = Objects.requireNonNull(indexes.get(partition));
+                if (start > positions.get(index)) {
+                    listener.gap(firstPartition + index, positions.get(index), start);
+                    positions.set(index, start);
+                }
+                consumer.seek(partition, positions.get(index));
+            });
         }
     }
 
