@@ -28,6 +28,9 @@ final class LagTrial {
     private static final int BACKLOG_BATCHES = 16;
     private static final int BACKLOG_FACTOR = 25;
 
+    /** A liar can seem to gain in every trial and never arrive. So after this long, another member gets a turn anyway. */
+    private static final int EXCUSE_FACTOR = 100;
+
     /** @param startMillis the log time that each partition being judged had reached */
     private record Charge(
             Cursor cursor,
@@ -46,6 +49,10 @@ final class LagTrial {
     private @Nullable Charge charge;
     private long pingsSent;
     private boolean isPinged;
+    /** The first and last of the present run of trials that the member passed only by gaining. */
+    private long firstExcusedMicros;
+
+    private long lastExcusedMicros = Long.MIN_VALUE / 2;
 
     LagTrial(Context context, Feed feed, int witness, Patience patience) {
         this.context = context;
@@ -115,10 +122,19 @@ final class LagTrial {
         if (leftMicros > 0) {
             charge = heard;
             hearing.setIn(leftMicros);
-        } else if (gainedMillis(heard) <= elapsedMicros / Agenda.MILLIS
-                && feed.route.suspect(feed, Reason.STALE, describe(heard))) {
+        } else if (!excuse(heard, elapsedMicros) && feed.route.suspect(feed, Reason.STALE, describe(heard))) {
             patience.ranOut();
         }
+    }
+
+    /** Returns false if the member has not gained on the log, or has been excused for too long. */
+    private boolean excuse(Charge heard, long elapsedMicros) {
+        boolean isSameRun = feed.hasBeenFreeSince(firstExcusedMicros)
+                && heard.atMicros - lastExcusedMicros < BACKLOG_FACTOR * patience.micros();
+        firstExcusedMicros = isSameRun ? firstExcusedMicros : heard.atMicros;
+        lastExcusedMicros = context.now();
+        return gainedMillis(heard) > elapsedMicros / Agenda.MILLIS
+                && context.now() - firstExcusedMicros < EXCUSE_FACTOR * patience.micros();
     }
 
     private int factorFor(Charge heard) {

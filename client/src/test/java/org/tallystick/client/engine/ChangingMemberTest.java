@@ -164,6 +164,29 @@ class ChangingMemberTest {
     }
 
     @Test
+    void aMemberCannotKeepAReturningSubscriberBehindForEver() {
+        // Each partition advances as fast as the log, so between them they seem to gain on it.
+        Runnable staysAMinuteBehind = () -> {
+            exchange.home().hidesTheLast(FIRST_ID, 60);
+            exchange.home().hidesTheLast(SECOND_ID, 60);
+            exchange.write(FIRST_ID, "news");
+            exchange.write(SECOND_ID, "news");
+            exchange.runFor(1_000);
+        };
+        for (int second = 0; second < 70; second++) {
+            staysAMinuteBehind.run();
+        }
+        startTailing();
+
+        for (int second = 0; second < 100; second++) {
+            staysAMinuteBehind.run();
+        }
+
+        assertThat(app.reasons()).containsExactly("0 STALE");
+        assertThat(app.messages).hasSize(2 * 170);
+    }
+
+    @Test
     void aProvenLiarIsNotGoneBackTo() {
         startTailing();
         exchange.home()
