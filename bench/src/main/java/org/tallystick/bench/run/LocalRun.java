@@ -167,6 +167,8 @@ final class LocalRun {
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
         options.addAll(Machine.optionsForShareOf(Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / peers)));
+        // As for the nodes: a process that starts under load needs its code compiled soon.
+        options.addAll(List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=6"));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
         started.add(workshop.start(name, options, jars, arguments));
