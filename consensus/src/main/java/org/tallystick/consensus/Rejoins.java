@@ -50,7 +50,9 @@ final class Rejoins {
         if (partition.isStarted() && partition.leader() != member && peers.isFit(partition.leader())) {
             viewChanges.renew(partition);
         } else {
-            viewChanges.plan(partition, viewChanges.nextFitView(partition, partition.view() + 1, member));
+            // Members may disagree on who is fit to lead next. Plans for different views never add up, but complaints
+            // do.
+            viewChanges.complainUnlessNew(partition);
         }
     }
 }

@@ -41,6 +41,13 @@ final class ViewChanges {
                 true);
     }
 
+    /** Gives a view that has only just been entered the time to start. */
+    void complainUnlessNew(Partition partition) {
+        if (context.since(partition.timers.viewEnteredAt) >= 2 * periodMicros) {
+            complain(partition);
+        }
+    }
+
     /** Asks for the next view that has the same leader. */
     void renew(Partition partition) {
         plan(partition, partition.view() + context.seat.size());
@@ -54,7 +61,7 @@ final class ViewChanges {
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
-    long nextFitView(Partition partition, long from, int excluded) {
+    private long nextFitView(Partition partition, long from, int excluded) {
         for (long view = from; view < from + context.seat.size(); view++) {
             if (partition.leaderOf(view) != excluded && peers.isFit(partition.leaderOf(view))) {
                 return view;

@@ -13,6 +13,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.app.AppProcess;
@@ -25,6 +26,7 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.machine.Network;
 import org.tallystick.simulator.machine.Stage;
+import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Fault;
 import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.World;
@@ -34,6 +36,8 @@ public final class SimulatedExchange {
     /** How long anything that must happen may take, in simulated time. */
     public static final long PATIENCE_MICROS = 120 * World.SECOND;
 
+    private static final int PROOF_BYTES = 2 * Limits.KIB;
+    private static final int SPARE_BYTES = 64 * Limits.KIB;
     private static final long LOOKING_GAP_MICROS = 20 * World.MILLISECOND;
 
     private final Stage stage;
@@ -218,6 +222,22 @@ public final class SimulatedExchange {
                                 < stage.auditor().apps().endOffset(partition))
                         .mapToObj(partition -> "partition " + partition + " keeps records that have expired")
                         .findFirst());
+    }
+
+    /** Until no honest member's history files are much larger than what is not trimmed. The journal has a fixed size. */
+    public void runUntilSpaceIsFreed() {
+        await(Invariant.EXPIRED_DATA_GOES, () -> {
+            Chronicle chronicle = stage.chronicle();
+            long allowedBytes = chronicle.partitions().stream()
+                    .flatMap(partition -> chronicle.log(partition).stream().skip(chronicle.trimmedHeights(partition)))
+                    .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
+                    .sum();
+            return honest().stream()
+                    .filter(machine -> machine.drives().bytesOfHistory() > allowedBytes + SPARE_BYTES)
+                    .findFirst()
+                    .map(machine -> machine + " keeps " + machine.drives().bytesOfHistory() + " bytes where "
+                            + allowedBytes + " would do");
+        });
     }
 
     /** The leader in the highest view that an honest member is in. */

@@ -100,6 +100,7 @@ public final class Simulation {
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
                     .forEach(exchange::runUntilExpired);
+            exchange.runUntilSpaceIsFreed();
         }
         List<Machine> rotten = exchange.honest().stream()
                 .filter(machine -> machine.drives().isRotten())

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
@@ -74,6 +76,25 @@ class DiskTroubleTest extends Story {
         exchange.runUntilCaughtUp(members(EAST_BANK));
 
         assertHappened(Lie.COUNTER_HIDDEN, Milestone.AMNESIA_FOUND);
+    }
+
+    /** Found by random seeds. The liar is next in line, and looks dead to two members and well to the rest. */
+    @Test
+    void aWipedLeaderRejoinsThoughTheOthersDisagreeOnItsSuccessor() {
+        publishAndWait("first");
+        exchange.runFor(SECOND);
+        int successor = Succession.leader(RELEASES, 1, 7);
+        liar(successor, Lie.SILENCE);
+        victimsAre(EAST_BANK, WEST_BANK);
+        exchange.network().block((from, _, message) -> from.member() == successor && message instanceof Envelope);
+
+        member(NORTH_PORT).cutPower();
+        assertThat(member(NORTH_PORT).drives().wipe()).isTrue();
+        exchange.runFor(2 * SECOND);
+        member(NORTH_PORT).start();
+        exchange.runUntilCaughtUp(members(NORTH_PORT));
+
+        assertHappened(Lie.SILENCE, Milestone.AMNESIA_FOUND);
     }
 
     @Test

@@ -110,7 +110,11 @@ public final class Drives {
     }
 
     public long bytesOnDisk() {
-        return disk.sizeBytes();
+        return disk.sizeBytes("");
+    }
+
+    public long bytesOfHistory() {
+        return disk.sizeBytes("history-");
     }
 
     public long bytesInIndex() {

@@ -119,8 +119,11 @@ final class SimulatedDisk implements Disk {
         return file;
     }
 
-    long sizeBytes() {
-        return files.values().stream().mapToLong(SimulatedFile::size).sum();
+    long sizeBytes(String namePrefix) {
+        return files.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(namePrefix))
+                .mapToLong(file -> file.getValue().size())
+                .sum();
     }
 
     long syncs() {
