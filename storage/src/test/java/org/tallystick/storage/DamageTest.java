@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,7 +30,7 @@ class DamageTest {
     private final Machine machine = new Machine(1);
     private final Traffic traffic = new Traffic();
 
-    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 12, shrinking = ShrinkingMode.OFF)
     void rotLeavesAPrefixAndAmnesiaEvenIfRecoveryCrashesAtAnyStep(@ForAll long seed) throws IOException {
         List<List<JournalRecord>> script = Script.of(seed, 36);
         boolean wasCut = true;
@@ -183,6 +184,27 @@ class DamageTest {
     }
 
     @Test
+    void rotInAHeldBatchBehindTheCheckpointMeansAmnesia() throws IOException {
+        byte[] value = "held, and voted for".getBytes(StandardCharsets.ISO_8859_1);
+        Store first = machine.run(List.of(List.of(new JournalRecord.Held(traffic.batch(1, 0, value)))));
+        traffic.messages(2, 9).forEach(first::appendAndSync);
+        first.close();
+        int copies = 0;
+        for (String file : machine.disk.list()) {
+            var content = ByteBuffer.allocate(Math.toIntExact(machine.disk.size(file)));
+            machine.disk.read(file, 0, content);
+            int at = new String(content.array(), StandardCharsets.ISO_8859_1).indexOf("held, and voted for");
+            if (at >= 0) {
+                machine.disk.flipBit(file, at);
+                copies++;
+            }
+        }
+
+        assertThat(copies).isPositive();
+        assertThat(machine.start().recovered().hasAmnesia()).isTrue();
+    }
+
+    @Test
     void aBatchHeldForLongerThanTheJournalLastsCanStillBeCertified() {
         List<JournalRecord> slow = traffic.messages(1, 1).getFirst();
         Store store = machine.run(Stream.concat(Stream.of(slow.subList(0, 1)), traffic.messages(2, 60).stream())
@@ -248,8 +270,11 @@ class DamageTest {
         Model expected = Model.of(script.subList(0, (int) state.counter()));
         expected.hasAmnesia = true;
         expected.assertRecovered(state);
-        // Files may have been freed on the word of a trim that is now forgotten. Going on with the script brings it
-        // back.
+        // Files may have been freed on the word of a forgotten trim. Then the store must say that they are missing.
+        if (Machine.scrubAll(store).isEmpty()) {
+            expected.assertHistory(store, machine.random);
+        }
+        // Going on with the script brings such a trim back.
         script.subList((int) state.counter(), script.size()).forEach(store::appendAndSync);
         Model.of(script).assertHistory(store, machine.random);
     }

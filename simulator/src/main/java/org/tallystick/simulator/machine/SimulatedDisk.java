@@ -23,7 +23,7 @@ final class SimulatedDisk implements Disk {
     private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
     private long syncs;
     private boolean failsNextSync;
-    private @Nullable String failedFile;
+    private boolean hasSyncFailed;
 
     SimulatedDisk(PowerSupply power) {
         this.power = power;
@@ -70,10 +70,10 @@ final class SimulatedDisk implements Disk {
     public void sync(String name) throws IOException {
         power.draw();
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
-                !name.equals(failedFile), () -> "a failed sync was tried again");
+                !hasSyncFailed, () -> name + " was synced after a sync had failed");
         if (failsNextSync) {
             failsNextSync = false;
-            failedFile = name;
+            hasSyncFailed = true;
             throw new IOException("simulated failure of a sync");
         }
         file(name).sync();
@@ -131,7 +131,7 @@ final class SimulatedDisk implements Disk {
     }
 
     boolean hasSyncFailed() {
-        return failedFile != null;
+        return hasSyncFailed;
     }
 
     void failNextSync(boolean fails) {
@@ -140,7 +140,7 @@ final class SimulatedDisk implements Disk {
 
     /** Returns true if a write was torn. */
     boolean losePower(Dice dice) {
-        failedFile = null;
+        hasSyncFailed = false;
         dice.someOf(unsyncedNameChanges, 0.5).forEach(Runnable::run);
         unsyncedNameChanges.clear();
         boolean isTorn = false;
