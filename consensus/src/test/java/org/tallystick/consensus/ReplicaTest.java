@@ -33,6 +33,19 @@ class ReplicaTest {
         assertThat(group.flushes).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 10})
+    void pacingCostsAMessageThatFollowsOtherWorkOneIntervalAtMost(int members) {
+        group = new MemoryGroup(members);
+        group.createPartitions(PARTITIONS.size());
+        group.flushes = 0;
+        long rightAfterOtherWork = publish(0);
+        group.runFor(SECOND);
+        assertThat(group.flushes).isLessThan(15L * members);
+
+        assertThat(rightAfterOtherWork).isLessThanOrEqualTo(publish(1) + Tuning.DEFAULT.paceMicros());
+    }
+
     @Test
     void twoDeadMembersAreReplacedInOneStep() {
         group.createPartitions(PARTITIONS.size());

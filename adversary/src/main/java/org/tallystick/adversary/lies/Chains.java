@@ -25,7 +25,8 @@ final class Chains {
     static Batch like(Batch model, ChainHead parent, long laterByMillis, List<Slice> slices) {
         BatchHeader header = model.header();
         long time = header.timeMillis() + laterByMillis;
-        return model.checkpoint() instanceof Checkpoint checkpoint
+        Checkpoint checkpoint = model.checkpoint();
+        return checkpoint != null
                 ? Batch.checkpointAfter(
                         parent, header.group(), header.epoch(), time, header.governanceHeight(), checkpoint)
                 : Batch.after(parent, header.group(), header.epoch(), time, header.governanceHeight(), slices);

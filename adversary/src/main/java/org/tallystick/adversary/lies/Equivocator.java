@@ -85,8 +85,9 @@ public final class Equivocator {
     private synchronized List<Statement> retell(int peer, List<Statement> statements) {
         var told = new ArrayList<Statement>();
         for (Statement statement : statements) {
+            Story story = statement instanceof Statement.Vote vote ? stories.get(vote.bundle()) : null;
             if (statement instanceof Statement.Vote vote
-                    && stories.get(vote.bundle()) instanceof Story story
+                    && story != null
                     && story.audience().get(peer)) {
                 if (vote.phase() == Phase.PREPARE) {
                     for (Phase phase : Phase.values()) {

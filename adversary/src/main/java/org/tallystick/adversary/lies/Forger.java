@@ -85,8 +85,9 @@ public final class Forger {
         ChainHead head = Chains.before(batches.get(victim));
         for (int i = victim; i < batches.size(); i++) {
             Batch batch = batches.get(i);
+            Checkpoint truth = batch.checkpoint();
             rewritten.add(
-                    i == victim && batch.checkpoint() instanceof Checkpoint truth
+                    i == victim && truth != null
                             ? Chains.falsified(batch, truth)
                             : Chains.like(batch, head, 0, i == victim ? edited(batch, edit) : batch.slices()));
             head = rewritten.getLast().head();

@@ -34,7 +34,10 @@ final class FaultyClientLink {
         MalformedException.require(!lies.needsFreshStart(), "this member has stopped lying, and starts afresh");
         if (request instanceof ToNode.StatusQuery) {
             node.accept(request);
-        } else if (lies.onRequest(request) instanceof ToNode shown) {
+            return;
+        }
+        ToNode shown = lies.onRequest(request);
+        if (shown != null) {
             inbound.run(oneWayNanos, () -> node.accept(shown));
         }
     }
@@ -42,7 +45,10 @@ final class FaultyClientLink {
     void answer(ToClient answer) {
         if (answer instanceof ToClient.Status) {
             network.accept(answer);
-        } else if (lies.onAnswer(answer) instanceof ToClient told) {
+            return;
+        }
+        ToClient told = lies.onAnswer(answer);
+        if (told != null) {
             send(told);
         }
     }

@@ -44,7 +44,8 @@ final class FaultyPeerLinks implements PeerSender {
 
     @Override
     public void send(int peer, PeerMessage message) {
-        if (lies.onSend(peer, message) instanceof PeerMessage told) {
+        PeerMessage told = lies.onSend(peer, message);
+        if (told != null) {
             carry(peer, told);
         }
     }

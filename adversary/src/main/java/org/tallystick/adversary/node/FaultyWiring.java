@@ -60,7 +60,8 @@ final class FaultyWiring implements Wiring {
     @Override
     public PeerReceiver fromPeers(PeerReceiver node) {
         return (sender, message) -> {
-            if (!liar.switches().losesMessageWith(sender) && lies.onReceive(message) instanceof PeerMessage shown) {
+            PeerMessage shown = liar.switches().losesMessageWith(sender) ? null : lies.onReceive(message);
+            if (shown != null) {
                 node.receive(sender, shown);
             }
         };

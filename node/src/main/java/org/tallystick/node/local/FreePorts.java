@@ -1,20 +1,21 @@
 package org.tallystick.node.local;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import org.tallystick.ledger.roster.Address;
 
 /** Finds loopback ports that will still be free when a node restarts. */
 public final class FreePorts {
     private static final int LOWEST = 10_000;
     private static final int USUAL_FIRST_EPHEMERAL = 32_768;
-    private static final Set<Integer> HANDED_OUT = new HashSet<>();
+    private static final List<DatagramSocket> CLAIMS = new ArrayList<>();
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private FreePorts() {}
@@ -24,12 +25,24 @@ public final class FreePorts {
         int end = firstEphemeral();
         for (int attempt = 0; attempt < 10_000; attempt++) {
             int port = RANDOM.nextInt(LOWEST, end);
-            if (!HANDED_OUT.contains(port) && isFree(port)) {
-                HANDED_OUT.add(port);
+            if (isFree(port) && claim(port)) {
                 return new Address("127.0.0.1", port);
             }
         }
         throw new IllegalStateException("No loopback port from " + LOWEST + " to " + end + " is free.");
+    }
+
+    /**
+     * A node's TCP port looks free while the node is down. So this process holds the UDP port of the same number for as long
+     * as it lives, which keeps exchanges that run side by side off each other's ports.
+     */
+    private static boolean claim(int port) {
+        try {
+            CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
