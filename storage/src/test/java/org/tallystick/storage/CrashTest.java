@@ -2,12 +2,15 @@ package org.tallystick.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.log.Limits;
 
 /** The store against the model, with the power cut at every step. */
 class CrashTest {
@@ -65,6 +68,26 @@ class CrashTest {
             }
         }
         assertThat(model.partitions.values()).anyMatch(partition -> partition.log.height() > 1);
+    }
+
+    @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+    void appendsDuringACheckpointDoNotLeakIntoIt(@ForAll long seed) {
+        List<List<JournalRecord>> script = Script.of(seed, 100);
+        var rest = new ArrayDeque<>(script);
+        var machine = new Machine(seed);
+        machine.options = new StoreOptions(512, 8192, 0, 64 * Limits.KIB);
+        Store store = machine.start();
+        machine.index.beforeWrite = () -> {
+            machine.index.beforeWrite = () -> {};
+            IntStream.range(0, 6).forEach(_ -> store.appendAndSync(rest.remove()));
+        };
+        while (machine.files("state-").isEmpty()) {
+            store.appendAndSync(rest.remove());
+            machine.runBackground();
+        }
+        machine.losePower();
+
+        assertRecovers(machine, script, script.size() - rest.size());
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
