@@ -130,6 +130,28 @@ class DiskTroubleTest extends Story {
         assertHappened(Milestone.DAMAGED_HISTORY_FOUND, Milestone.CLIENT_CHANGED_MEMBER);
     }
 
+    /** Found by random seeds. */
+    @Test
+    void theScrubMendsARottenDirectoryBeforeALostIndexNeedsIt() {
+        Machine bank = member(EAST_BANK);
+        int published = 0;
+        for (; bank.drives().bytesOfHistory() == 0; published++) {
+            desk.publish(releases, 0, "release " + published, 8_000);
+            exchange.runFor(SECOND / 4);
+        }
+        bank.rotADirectory();
+        exchange.runUntilMended(bank);
+
+        exchange.cutPowerEverywhere();
+        bank.drives().loseIndex();
+        bank.start();
+
+        assertHappened(Fault.BIT_ROT);
+        SubscriberApp reader = exchange.readerOfOnly(EAST_BANK, releases);
+        exchange.runUntil(() -> reader.unfinished().isEmpty());
+        assertThat(reader.texts()).hasSize(published);
+    }
+
     @Test
     void aFailedSyncStopsTheNodeBeforeItVotes() {
         exchange.runFor(SECOND);

@@ -201,6 +201,15 @@ public final class Drives {
         return disk.anyBit(stage.dice()).map(bit -> rot(bit, isRunning)).orElse(false);
     }
 
+    void rotEndOfFirst(String namePrefix) {
+        rot(disk.lastBitOfFirst(namePrefix), true);
+    }
+
+    /** For a stopped machine. The store must rebuild it. */
+    public void loseIndex() {
+        index.clear();
+    }
+
     boolean rot(SimulatedDisk.Bit bit, boolean isRunning) {
         Backup rotten = backUp();
         rotten.disk.flip(bit);

@@ -178,6 +178,11 @@ public final class Machine {
         drives.rot(new SimulatedDisk.Bit(place.file(), (int) place.position() + place.length() - 1, 0), true);
     }
 
+    /** Flips a bit in the directory at the end of the oldest history file. */
+    public void rotADirectory() {
+        drives.rotEndOfFirst("history-");
+    }
+
     public int member() {
         return seat.member();
     }

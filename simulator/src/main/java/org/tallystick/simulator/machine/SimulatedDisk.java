@@ -166,6 +166,14 @@ final class SimulatedDisk implements Disk {
                 });
     }
 
+    Bit lastBitOfFirst(String namePrefix) {
+        return files.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(namePrefix))
+                .map(file -> new Bit(file.getKey(), file.getValue().usedBytes() - 1, 0))
+                .findFirst()
+                .orElseThrow();
+    }
+
     void flip(Bit bit) {
         Objects.requireNonNull(files.get(bit.file)).flipBit(bit.position, bit.index);
     }

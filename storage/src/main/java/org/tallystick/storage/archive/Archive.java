@@ -111,6 +111,11 @@ public final class Archive {
         reclaimer.run(trimmed, nextFile);
     }
 
+    /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
+    public synchronized boolean checkNextDirectory(Consumer<String> notes) throws IOException {
+        return reclaimer.checkNextDirectory(notes);
+    }
+
     public <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {
         return index.scrubPosition(read);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
@@ -20,6 +21,7 @@ final class Reclaimer {
     private final ArchiveIndex index;
     private final Archive archive;
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
+    private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
     private long newsAtLapStart;
     private long newsSeenEverywhere = -1;
 
@@ -80,6 +82,29 @@ final class Reclaimer {
                 return false;
             }
         }
+        delete(key, file);
+        return true;
+    }
+
+    /**
+     * Checks the next file's directory, and copies its blocks to a new file if that is damaged. Only a rebuild of the index
+     * needs a directory, and by then it would be too late. Returns false once it has been round all files.
+     */
+    boolean checkNextDirectory(Consumer<String> notes) throws IOException {
+        ArchiveIndex.FileKey key = index.fileFrom(nextToCheck).orElse(null);
+        nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
+        if (key != null && directoryOf(key.file()).isEmpty()) {
+            Inventory file = index.inventory(key).orElse(null);
+            if (file != null && move(key.file(), file.items(), file.lifetime())) {
+                delete(key, file);
+                notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
+                        + " damaged, and has written the file anew. Nothing is lost. Check the disk.");
+            }
+        }
+        return key != null;
+    }
+
+    private void delete(ArchiveIndex.FileKey key, Inventory file) throws IOException {
         // The file goes first: an entry without its file is tidied up next time, but a file without its entry would
         // stay.
         if (exists(key.file())) {
@@ -87,7 +112,6 @@ final class Reclaimer {
             disk.syncFolder();
         }
         index.remove(key, file.items());
-        return true;
     }
 
     private boolean move(long from, List<Inventory.Item> needed, Lifetime lifetime) throws IOException {

@@ -15,6 +15,9 @@ import org.tallystick.storage.state.LogBounds;
 
 /** Reads the whole log, a step at a time, so that rot is found while the other members still have their copies. */
 public final class Scrub {
+    /** What a history file's directory counts as, in a step's bytes. */
+    private static final int DIRECTORY_BYTES = 16 * Limits.KIB;
+
     private final Blocks blocks;
     private @Nullable Position position;
 
@@ -58,10 +61,16 @@ public final class Scrub {
                 after = 0;
             }
         }
-        boolean isRoundOver = done == partitions.size();
+        boolean isRoundOver = false;
+        for (long spent = bytes;
+                done == partitions.size() && !isRoundOver && spent < maxBytes;
+                spent += DIRECTORY_BYTES) {
+            isRoundOver = !blocks.archive.checkNextDirectory(notes);
+        }
+        int nextPartition = done < partitions.size() ? partitions.get(done) : Integer.MAX_VALUE;
         position = new Position(
                 from.rounds() + (isRoundOver ? 1 : 0),
-                isRoundOver ? 0 : partitions.get(done),
+                isRoundOver ? 0 : nextPartition,
                 after,
                 from.bytesChecked() + bytes);
         blocks.archive.saveScrubPosition(position);
