@@ -18,6 +18,9 @@ throughput per CPU second is the ceiling.
 | No copy of the frame, a larger signature cache, a window of up to 16 MiB | 446 to 448 | 512 to 561 |
 | The same, fetched in stripes from three members | 236 to 298 | 394 to 455 |
 
+Against a real node, at a similar load, `./tally bench backlog --gb 2` read 254 MB/s from 600 partitions and 152 MB/s from one (in
+stripes), while SHA-256 ran at 1,414 and 1,803 MB/s. That is well short of the target, on runs of about ten seconds that include the JIT's warm-up.
+
 **Decisions.**
 
 - The helpers only warm the signature cache. The engine still verifies everything, stays single-threaded, and is what the simulator runs.
