@@ -80,6 +80,8 @@ class CrashTest {
         machine.index.beforeWrite = () -> {
             machine.index.beforeWrite = () -> {};
             IntStream.range(0, 6).forEach(_ -> store.appendAndSync(rest.remove()));
+            // A read makes the store apply them at once.
+            assertThat(store.height(0)).isPositive();
         };
         while (machine.files("state-").isEmpty()) {
             store.appendAndSync(rest.remove());
