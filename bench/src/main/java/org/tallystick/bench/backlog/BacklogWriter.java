@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.schedule.Message;
 import org.tallystick.bench.schedule.Payload;
 import org.tallystick.bench.workload.Workload;
@@ -53,7 +54,7 @@ final class BacklogWriter {
     private static final int BATCHES_PER_BUNDLE = 36;
 
     private static final int BUNDLES_PER_SYNC = 28;
-    private static final int THREADS = 3;
+    private static final int THREADS = Math.clamp(Machine.cores() / 4, 1, 6);
 
     private final Roster roster;
     private final Store store;

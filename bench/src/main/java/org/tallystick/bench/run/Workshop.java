@@ -21,6 +21,7 @@ final class Workshop implements AutoCloseable {
             "trap '' INT TERM HUP PIPE; read never; for try in 1 2 3 4 5; do sleep 1; rm -rf \"$1\"; done";
 
     private static final int LOG_LINES_SHOWN = 12;
+    private static final int ENDED_BY_CTRL_C = 130;
     private static final List<String> JAVA_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -34,6 +35,9 @@ final class Workshop implements AutoCloseable {
         }
 
         IOException failure() throws IOException {
+            if (tied.process().exitValue() == ENDED_BY_CTRL_C) {
+                return new IOException("The run was stopped.");
+            }
             List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
             return new IOException("The run's '%s' part ended with code %d. Its log, %s, ends:%n  %s"
                     .formatted(
