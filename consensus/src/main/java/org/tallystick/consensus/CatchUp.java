@@ -61,8 +61,7 @@ final class CatchUp {
 
     void onReply(Peer peer, HistoryReply reply) {
         boolean helped = false;
-        var starts = new HashMap<Integer, LogStart>();
-        reply.starts().forEach(start -> starts.put(start.trim().partition(), start));
+        var starts = reply.startsByPartition();
         for (CertifiedRange range : reply.ranges()) {
             Partition partition = partitions.get(range.partition());
             if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {

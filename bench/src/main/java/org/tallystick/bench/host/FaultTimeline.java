@@ -47,13 +47,13 @@ final class FaultTimeline {
         nodes.begin(fault);
         long from = System.currentTimeMillis();
         System.err.printf(
-                "%.1f s: %s %s begins%n", clock.micros() / 1e6, fault.action().key(), fault.members());
+                "%.1f s: %s %s begins%n", clock.micros() / 1e6, fault.action().label(), fault.members());
         // A fault that outlasts the run is lifted at its end, so that the log can be read back.
         waitUntil(fault.during().toMicros());
         long to = System.currentTimeMillis();
         nodes.end(fault);
         System.err.printf(
-                "%.1f s: %s %s ends%n", clock.micros() / 1e6, fault.action().key(), fault.members());
+                "%.1f s: %s %s ends%n", clock.micros() / 1e6, fault.action().label(), fault.members());
         return Optional.of(new HostResult.FaultRecord(fault.index(), nodes.fired(fault), from, to, leaders.join()));
     }
 

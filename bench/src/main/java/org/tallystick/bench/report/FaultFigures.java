@@ -192,7 +192,7 @@ final class FaultFigures implements Traffic {
     Report.FaultReport report() {
         Interval during = fault.during();
         return new Report.FaultReport(
-                fault.action().key(),
+                fault.action().label(),
                 during.from(),
                 during.to() - during.from(),
                 fault.members(),

@@ -143,7 +143,7 @@ final class LocalRun {
                         status.dropped() == 0 ? "" : ", " + Formats.count(status.dropped()) + " dropped",
                         workload.faults().stream()
                                 .filter(fault -> fault.during().contains(nowMicros))
-                                .map(fault -> ", " + fault.action().key() + " " + fault.members())
+                                .map(fault -> ", " + fault.action().label() + " " + fault.members())
                                 .collect(Collectors.joining()));
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.tallystick.adversary.Fault;
 
 /** Reads a workload file strictly: an unknown key or a senseless value is an error, never a guess. */
 public final class WorkloadParser {
@@ -145,9 +146,9 @@ public final class WorkloadParser {
     }
 
     private static FaultSpec fault(int index, Value fault) {
-        FaultSpec.Action action =
-                action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
-        fault.require(action.takesMs() || fault.find("ms").isEmpty(), "has 'ms', which only slow_disk and drag take");
+        Fault action = action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
+        fault.require(
+                action.takesMillis() || fault.find("ms").isEmpty(), "has 'ms', which only slow_disk and drag take");
         List<Integer> members = fault.get("members").nonEmptyList().stream()
                 .map(member -> member.wholeNumber(0, Workload.MEMBERS - 1))
                 .toList();
@@ -158,17 +159,17 @@ public final class WorkloadParser {
                 new Interval(at, at + fault.get("for").notNegative()),
                 action,
                 members,
-                action.takesMs() ? fault.get("ms").positive() : 0);
+                action.takesMillis() ? fault.get("ms").positive() : 0);
     }
 
-    private static FaultSpec.Action action(Value name) {
-        Optional<FaultSpec.Action> action = Arrays.stream(FaultSpec.Action.values())
-                .filter(candidate -> candidate.key().equals(name.text()))
+    private static Fault action(Value name) {
+        Optional<Fault> action = Arrays.stream(Fault.values())
+                .filter(candidate -> candidate.label().equals(name.text()))
                 .findFirst();
         name.require(
                 action.isPresent(),
-                Arrays.stream(FaultSpec.Action.values())
-                        .map(FaultSpec.Action::key)
+                Arrays.stream(Fault.values())
+                        .map(Fault::label)
                         .collect(Collectors.joining(", ", "must be one of ", "")));
         return action.orElseThrow();
     }

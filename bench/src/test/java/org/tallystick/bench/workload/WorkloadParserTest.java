@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallystick.adversary.Fault;
 
 class WorkloadParserTest {
     private static final Path WORKLOADS = Path.of("../workloads");
@@ -36,7 +37,7 @@ class WorkloadParserTest {
                 List.of(
                         new SubscriberGroup(1, 9, List.of(), List.of()),
                         new SubscriberGroup(1, 37, List.of(new Interval(41, 47)), List.of())));
-        var fault = new FaultSpec(0, new Interval(51, 68), FaultSpec.Action.PAUSE, List.of(0), 0);
+        var fault = new FaultSpec(0, new Interval(51, 68), Fault.PAUSE, List.of(0), 0);
 
         assertThat(WorkloadParser.parse(example()))
                 .isEqualTo(new Workload(99, 1, 1, 77, 11, 19, null, List.of(), List.of(stream), List.of(fault)));

@@ -1,6 +1,8 @@
 package org.tallystick.consensus.message;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -16,6 +18,12 @@ public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> 
 
     public HistoryReply(long id, List<CertifiedRange> ranges) {
         this(id, ranges, List.of());
+    }
+
+    public Map<Integer, LogStart> startsByPartition() {
+        var byPartition = new HashMap<Integer, LogStart>();
+        starts.forEach(start -> byPartition.put(start.trim().partition(), start));
+        return byPartition;
     }
 
     @Override

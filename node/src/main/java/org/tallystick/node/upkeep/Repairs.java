@@ -2,7 +2,6 @@ package org.tallystick.node.upkeep;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -70,8 +69,7 @@ public final class Repairs {
 
     /** The reply must have passed the inspector, which checks its certificates. Returns how many ranges helped. */
     public int apply(HistoryReply reply) {
-        var starts = new HashMap<Integer, LogStart>();
-        reply.starts().forEach(start -> starts.put(start.trim().partition(), start));
+        var starts = reply.startsByPartition();
         int helped = 0;
         for (CertifiedRange range : reply.ranges()) {
             helped += store.repair(range, starts.get(range.partition())) ? 1 : 0;

@@ -8,7 +8,6 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
@@ -55,11 +54,7 @@ final class Upkeep {
             return false;
         }
         for (CertifiedRange range : reply.ranges()) {
-            LogStart start = reply.starts().stream()
-                    .filter(candidate -> candidate.trim().partition() == range.partition())
-                    .findFirst()
-                    .orElse(null);
-            if (store.repair(range, start)) {
+            if (store.repair(range, reply.startsByPartition().get(range.partition()))) {
                 stage.world().record(Milestone.DAMAGED_HISTORY_REPAIRED, machine);
             }
         }

@@ -3,6 +3,7 @@ package org.tallystick.bench.broker.kafka;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Locale;
+import org.tallystick.adversary.Fault;
 import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.SubscriberGroup;
@@ -30,9 +31,10 @@ record KafkaLimits(long openFiles, long clientMemoryBytes) {
 
     static void requireSupported(Workload workload) {
         for (FaultSpec fault : workload.faults()) {
-            if (fault.action() != FaultSpec.Action.PAUSE && fault.action() != FaultSpec.Action.CRASH) {
+            if (fault.action() != Fault.PAUSE && fault.action() != Fault.CRASH) {
                 throw new IllegalArgumentException("The Kafka targets can pause and crash a broker, but cannot apply '"
-                        + fault.action().key() + "'. Remove that fault from the workload, or use --target tallystick.");
+                        + fault.action().label()
+                        + "'. Remove that fault from the workload, or use --target tallystick.");
             }
         }
         if (!workload.rttMs().isEmpty()) {

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.machine.MemberProcess;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.broker.TopicSpec;
@@ -90,8 +91,7 @@ final class KafkaNodes implements Nodes {
     @Override
     public void begin(FaultSpec fault) {
         for (MemberProcess process : processesOf(fault)) {
-            boolean tookEffect =
-                    fault.action() == FaultSpec.Action.PAUSE ? process.beginPause() : process.beginOutage();
+            boolean tookEffect = fault.action() == Fault.PAUSE ? process.beginPause() : process.beginOutage();
             fired.merge(fault.index(), tookEffect ? 1L : 0L, Long::sum);
         }
     }
@@ -99,7 +99,7 @@ final class KafkaNodes implements Nodes {
     @Override
     public void end(FaultSpec fault) {
         for (MemberProcess process : processesOf(fault)) {
-            if (fault.action() == FaultSpec.Action.PAUSE) {
+            if (fault.action() == Fault.PAUSE) {
                 process.endPause();
             } else {
                 process.endOutage();

@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.ExchangePlan;
-import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.FaultyExchange;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.broker.TopicSpec;
@@ -58,7 +57,7 @@ final class TallystickNodes implements Nodes {
         exchange = FaultyExchange.launch(
                 ExchangePlan.of(folder.path(), Workload.MEMBERS)
                         .withFaults(workload.faults().stream()
-                                .map(TallystickNodes::kindOf)
+                                .map(FaultSpec::action)
                                 .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
                         .withJvmOptions(javaOptions(members.size())),
@@ -84,10 +83,6 @@ final class TallystickNodes implements Nodes {
         return options;
     }
 
-    private static Fault kindOf(FaultSpec fault) {
-        return Fault.named(fault.action().key());
-    }
-
     @Override
     public void awaitReady() {
         exchange.awaitCurrent();
@@ -95,7 +90,7 @@ final class TallystickNodes implements Nodes {
 
     @Override
     public void begin(FaultSpec fault) {
-        faults.put(fault.index(), exchange.begin(kindOf(fault), fault.members(), Math.round(fault.ms())));
+        faults.put(fault.index(), exchange.begin(fault.action(), fault.members(), Math.round(fault.ms())));
     }
 
     @Override

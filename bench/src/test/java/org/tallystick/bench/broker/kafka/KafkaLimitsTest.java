@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.adversary.Fault;
 import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.StreamSpec;
@@ -38,16 +39,15 @@ class KafkaLimitsTest {
 
     @Test
     void whatCannotBeDoneToKafkaIsRefusedRatherThanSkipped() {
-        KafkaLimits.requireSupported(workload(List.of(), List.of(fault(FaultSpec.Action.PAUSE))));
+        KafkaLimits.requireSupported(workload(List.of(), List.of(fault(Fault.PAUSE))));
 
-        assertThatThrownBy(() ->
-                        KafkaLimits.requireSupported(workload(List.of(), List.of(fault(FaultSpec.Action.TAMPER)))))
+        assertThatThrownBy(() -> KafkaLimits.requireSupported(workload(List.of(), List.of(fault(Fault.TAMPER)))))
                 .hasMessageContaining("'tamper'");
         assertThatThrownBy(() -> KafkaLimits.requireSupported(workload(Collections.nCopies(7, 40.0), List.of())))
                 .hasMessageContaining("rtt_ms");
     }
 
-    private static FaultSpec fault(FaultSpec.Action action) {
+    private static FaultSpec fault(Fault action) {
         return new FaultSpec(0, new Interval(1, 2), action, List.of(0), 0);
     }
 
