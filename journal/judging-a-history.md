@@ -37,6 +37,17 @@ members faulty. Counting from the end of all faults would excuse a censor that n
 messages, fan-out 4, seven read-backs. The file has 6.7 GB, or 26 bytes an event. It was judged in 17 s with four threads
 and a 2 GiB heap, and the one altered delivery was found. No other layout was built.
 
+## What the promise tests found
+
+**A stale answer without its mark (P7).** A node on an old disk took questions while cut off, and answered them after it
+had announced that it was catching up. The node now starts such questions again. The first test hit this by luck: asking
+through the library without a pause did not find it again on the faulty code. `WireExaminer` keeps 500 questions waiting
+on one connection, and failed there at its first run.
+
+**A collapse on two busy cores.** With 12,000 messages over 6,000 partitions and one member killed, at least 1,729 were still
+unacknowledged after 180 s, and the nodes kept falling back to catching up. The cause was not isolated. After the replica's
+patience was rewritten, among other changes, the same test passed twice there, in 93 s and 76 s.
+
 ## Limits
 
 - Memory grows with the largest shards. Twenty million messages in a single partition were not tried.
