@@ -46,7 +46,10 @@ record Campaign(List<Target> targets, Path folder) {
     }
 
     Outcome run(int seconds, List<String> options) throws Exception {
-        Path corpus = Files.createDirectories(folder.resolve("corpus"));
+        // Every story has the same keys, so inputs kept from another hold real signatures on things that this one never
+        // signed.
+        String corpusName = "corpus-" + Long.toHexString(Recording.HONEST.fingerprint ^ Recording.TRIMMED.fingerprint);
+        Path corpus = Files.createDirectories(folder.resolve(corpusName));
         for (int choice = 0; choice < targets.size(); choice++) {
             List<byte[]> seeds = targets.get(choice).subject().seeds();
             for (int i = 0; i < seeds.size(); i++) {
@@ -75,7 +78,7 @@ record Campaign(List<Target> targets, Path folder) {
                 "-timeout=120",
                 "-rss_limit_mb=3000"));
         command.addAll(options);
-        command.add("corpus");
+        command.add(corpusName);
         Path log = folder.resolve("log");
         Process process = new ProcessBuilder(command)
                 .directory(folder.toFile())

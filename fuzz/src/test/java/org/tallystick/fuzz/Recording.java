@@ -30,6 +30,9 @@ final class Recording implements Conduct {
     final List<Receipt> receipts;
     final Chronicle chronicle;
 
+    /** Changes whenever the product changes what happens in the story. */
+    final long fingerprint;
+
     private Recording(Consumer<Story> plot) {
         var story = new Story(this);
         plot.accept(story);
@@ -38,6 +41,7 @@ final class Recording implements Conduct {
                 .map(Publication::receipt)
                 .toList();
         chronicle = story.exchange.stage().chronicle();
+        fingerprint = story.exchange.stage().world().fingerprint();
     }
 
     /** A few of each kind, spread over the story. */
