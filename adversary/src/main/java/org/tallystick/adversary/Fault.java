@@ -26,7 +26,7 @@ public enum Fault {
     SPAM,
     /** Fires for each answer to a client or a peer that was changed, forged or left out. */
     TAMPER,
-    /** Fires for each answer to a reader from which news was removed. */
+    /** Fires for each answer to a reader, or to a peer that is catching up, from which news was removed. */
     STALE;
 
     /** The fault that a workload's {@code do} names. */

@@ -24,6 +24,7 @@ import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.machine.MemberProcess;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.workload.FaultSpec;
 
 /** The brokers on this machine. A crash is SIGKILL alone, so Kafka keeps what it had not synced: that favours Kafka. */
@@ -58,6 +59,7 @@ final class KafkaNodes implements Nodes {
                 command.add(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString());
                 command.addAll(settings.jvmOptions());
+                command.addAll(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS"));
                 command.addAll(List.of(
                         "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));
                 Path counters = data.resolve("kafka-" + member + ".counters");

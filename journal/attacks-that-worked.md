@@ -1,0 +1,36 @@
+# Attacks that worked
+
+The six lies of the workload format produced no violation and no permanent stall, on their first run or later. So the code
+was read as by someone who owns two members and any number of their apps. Nothing found forks a log or fools a verifier.
+What was found stops a partition or exhausts a node, with messages that are all well signed.
+
+Most share one cause: a bound for each app or publisher is no bound, because a member can invent both. Bounds are now for
+each member.
+
+| Attack | Before the fix | Fix |
+|---|---|---|
+| Two liars who follow each other in a succession: the first is deposed, and the second hands the partition back. | A slice was still out after 60 s of simulated time. | A leader cannot pass on work that it was brought in to do. |
+| A leader shows batches to one follower only. They are never locked, so no timer runs. | The follower held all 200 MiB that it was sent. | 64 MiB on one leader's word. Descendants of a certified batch's rivals are dropped. |
+| Invent 40,000 publishers in a partition, or in the governance log. | No new app of any member could ever publish there. | Each member has 1/n of the table. |
+| Ask for a lock again and again. | 10,000 questions of 13 bytes drew 10 GB, on the lane that leader changes need. | 32 MB/s for each peer. |
+| Send slices that skip a number, as a peer and as apps. | 9 of an honest app's 10 slices were refused as busy. | A peer's slice is passed on only if it is next. Another member's apps share 8 MiB. |
+| Propose for 4,096 future views of an honest leader's partition. | Publishing there allocated 69 MB in place of 11. | 128 such leaves for each proposer and partition. |
+| Report for an absurd view, then behave. | The member's real reports were ignored for good, so a later crash took 8.0 s to mend. | The latest report stands. |
+| Open every client connection of every node. | One member's apps held 8 of 8. | Another member's apps get 1/(2f) of them. |
+| Keep a returning subscriber a minute behind on two partitions. Their gains add up to more than the time. | Never noticed. | After a minute of gaining without arriving, the client moves anyway. |
+
+Each has a test that failed first, in `AttackTest`, `StartupTest` or `ChangingMemberTest`. The absurd report was the only one
+found by running: a crash that followed `spam` took 8.2 s to resume. Its first test passed on the broken code, because
+the partition does recover once a former liar's turn to lead comes, and so it now bounds the simulated time.
+
+Four more were fixed from reading alone. Unfinished large frames drew on one budget for all members. Empty records took 13
+times their size in hashes, which no allowance counted. A home could restart a publisher's timer by flapping its standing.
+A lying witness could keep the one trial of staleness busy.
+
+**Still open.** These need quotas or access control, or cost only time:
+
+- Any app can pad the governance log, which is never trimmed and which a node loads whole when it starts.
+- A topic with a retention of 1 KiB and thousands of publishers makes every batch cost a checkpoint over all of them. So
+  does each false checkpoint from a leader. Both run on the replica's thread.
+- Batches held before a restart are charged to nobody, so each restart gives a liar another 64 MiB.
+- A publisher whose home relays some of its slices and not others waited 6 to 9 s before it moved.
