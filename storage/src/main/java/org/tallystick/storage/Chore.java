@@ -44,7 +44,7 @@ final class Chore {
         }
     }
 
-    private long behindBytes() {
+    long behindBytes() {
         return totalBytes.getAsLong() - doneBytes.get();
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
@@ -51,6 +52,9 @@ public final class Store implements Journal, History, AutoCloseable {
 
     private static final int APPLYING_LIMIT_BYTES = 32 * Limits.MIB;
 
+    /** They join a checkpoint only when it is slow, as it disturbs the journal's syncs less at a gentler pace. */
+    private static final int CHECKPOINT_HELPERS = 2;
+
     private final Disk disk;
     private final KeyValueStore index;
     private final StoreOptions options;
@@ -66,6 +70,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final Chore.Work checkpoint;
     private final Chore applying;
     private final Chore checkpointing;
+    private final List<Chore> helpers;
     private final Chore reclaiming;
     private final AtomicLong journalBytes;
     private final Failure failure;
@@ -74,6 +79,7 @@ public final class Store implements Journal, History, AutoCloseable {
 
     private Store(
             Disk disk,
+            Seat seat,
             KeyValueStore index,
             Recovery.Outcome outcome,
             StoreOptions options,
@@ -94,10 +100,15 @@ public final class Store implements Journal, History, AutoCloseable {
         proofs = new Proofs(blocks);
         scrub = new Scrub(blocks);
         repairs = new Repairs(blocks);
-        journalBytes = new AtomicLong(outcome.unsavedBytes());
+        // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
+        long headStart = (long) options.checkpointBytes() * seat.member() / seat.size();
+        journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStart));
         checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
         applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
         checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
+        helpers = Stream.generate(() -> new Chore(archive::help, journalBytes::get, background, failure))
+                .limit(CHECKPOINT_HELPERS)
+                .toList();
         reclaiming = new Chore(this::reclaim, memory::trimmedBytes, background, failure);
     }
 
@@ -118,7 +129,7 @@ public final class Store implements Journal, History, AutoCloseable {
             Consumer<String> notes) {
         try {
             var recovery = new Recovery(disk, Stamp.claim(disk, seat, random), options, notes);
-            return new Store(disk, index, recovery.run(seat.roster(), index), options, background, notes);
+            return new Store(disk, seat, index, recovery.run(seat.roster(), index), options, background, notes);
         } catch (IOException | MalformedException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
         }
@@ -145,6 +156,9 @@ public final class Store implements Journal, History, AutoCloseable {
         journalBytes.addAndGet(frame.header().frameBytes());
         applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
         checkpointing.keepUp(options.checkpointBytes(), 2L * options.checkpointBytes());
+        if (checkpointing.behindBytes() >= options.checkpointBytes() * 5L / 4) {
+            helpers.forEach(helper -> helper.keepUp(options.checkpointBytes() / 16, Long.MAX_VALUE));
+        }
         reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
         failure.throwIfAny();
     }

@@ -36,6 +36,11 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         return Math.min(128 * Limits.KIB, checkpointBytes / 16);
     }
 
+    /** A checkpoint makes about four files, so that several threads can share it when one is too slow. */
+    int historyFileBytes() {
+        return checkpointBytes / 4;
+    }
+
     /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */
     public long reserveBytes() {
         return 3L * checkpointBytes + segmentBytes;

@@ -1,14 +1,12 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
@@ -21,9 +19,12 @@ public final class Archive {
     private final KeyValueStore store;
     private final ArchiveIndex index;
     private final Reclaimer reclaimer;
+    private final int fileBytes;
+    private volatile @Nullable Filing filing;
     private long nextFile;
 
-    private Archive(Disk disk, KeyValueStore store) {
+    private Archive(Disk disk, KeyValueStore store, int fileBytes) {
+        this.fileBytes = fileBytes;
         this.disk = disk;
         this.store = store;
         this.index = new ArchiveIndex(store);
@@ -31,8 +32,9 @@ public final class Archive {
     }
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
-    public static Archive open(Disk disk, KeyValueStore store, Consumer<String> notes) throws IOException {
-        var archive = new Archive(disk, store);
+    public static Archive open(Disk disk, KeyValueStore store, int fileBytes, Consumer<String> notes)
+            throws IOException {
+        var archive = new Archive(disk, store, fileBytes);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -64,32 +66,25 @@ public final class Archive {
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<Arrival> arrivals) throws IOException {
-        var byClass = new TreeMap<Integer, List<Arrival>>();
-        arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
-                .add(arrival));
-        var bytes = new ByteWriter();
-        for (List<Arrival> together : byClass.values()) {
-            HistoryFile.Writer file = newFile();
-            var lifetime = new Lifetime(0, 0);
-            for (Arrival arrival : together) {
-                int batchBytes = encode(arrival, bytes.clear());
-                file.add(arrival.start(), arrival.batchCount(), batchBytes, bytes);
-                lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
+        var files = new Filing(disk, nextFile, arrivals, fileBytes);
+        nextFile += files.fileCount();
+        filing = files;
+        try {
+            for (HistoryFile file : files.finish()) {
+                adopt(file);
             }
-            adopt(file.seal(lifetime));
+        } finally {
+            filing = null;
         }
         // Not needed for safety. It bounds the directories that a restart has to read.
         store.flush();
     }
 
-    private static int encode(Arrival arrival, ByteWriter out) throws IOException {
-        try {
-            Piece piece = arrival.source().read();
-            ArchivedBlock.encode(piece, out);
-            return piece.batchBytes();
-        } catch (MalformedException damaged) {
-            // An empty block reads as damaged, so readers and the scrub report it until it is repaired.
-            return 0;
+    /** Takes a share of the {@link #add} that is under way, if any. */
+    public void help() throws IOException {
+        Filing files = filing;
+        if (files != null) {
+            files.work();
         }
     }
 
@@ -130,6 +125,6 @@ public final class Archive {
     }
 
     void adopt(HistoryFile file) throws IOException {
-        index.add(file, nextFile);
+        index.add(file, file.number() + 1);
     }
 }

@@ -8,7 +8,8 @@ import org.tallystick.ledger.log.Retention;
  *
  * @param lastTimeMillis the time of its last batch
  */
-public record Arrival(BlockStart start, int batchCount, long lastTimeMillis, Retention retention, Source source) {
+public record Arrival(
+        BlockStart start, int batchCount, int batchBytes, long lastTimeMillis, Retention retention, Source source) {
     /** Gives the block's bytes, or throws {@link MalformedException} if they are damaged. */
     public interface Source {
         Piece read() throws IOException;

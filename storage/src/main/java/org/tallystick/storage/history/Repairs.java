@@ -52,6 +52,7 @@ public final class Repairs {
             blocks.archive.add(List.of(new Arrival(
                     start,
                     range.batches().size(),
+                    range.sizeBytes(),
                     range.last().header().timeMillis(),
                     memory.retention(partition),
                     () -> Piece.of(range))));

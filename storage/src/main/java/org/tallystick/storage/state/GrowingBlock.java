@@ -70,6 +70,6 @@ final class GrowingBlock {
     }
 
     Arrival arrival(RecordReader records, Retention retention) {
-        return new Arrival(start, count, lastTimeMillis, retention, view(records)::readAll);
+        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records)::readAll);
     }
 }

@@ -1,0 +1,94 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+
+/** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
+final class Filing {
+    private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
+
+    /** @param fileBytes a file takes no more blocks once it has this much */
+    Filing(Disk disk, long firstNumber, List<Arrival> arrivals, int fileBytes) {
+        var byClass = new TreeMap<Integer, List<Arrival>>();
+        arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
+                .add(arrival));
+        for (List<Arrival> together : byClass.values()) {
+            for (int from = 0, to = 0; from < together.size(); from = to) {
+                for (long bytes = 0; to < together.size() && bytes < fileBytes; to++) {
+                    bytes += together.get(to).batchBytes();
+                }
+                List<Arrival> contents = together.subList(from, to);
+                long number = firstNumber + files.size();
+                files.add(new FutureTask<>(() -> write(new HistoryFile.Writer(disk, number), contents)));
+            }
+        }
+    }
+
+    int fileCount() {
+        return files.size();
+    }
+
+    /** Writes the files that no other thread has begun. */
+    void work() throws IOException {
+        for (FutureTask<HistoryFile> file : files) {
+            file.run();
+            if (file.isDone()) {
+                resultOf(file);
+            }
+        }
+    }
+
+    /** Works, waits for those who joined in, and returns the files in the order of their numbers. */
+    List<HistoryFile> finish() throws IOException {
+        work();
+        var written = new ArrayList<HistoryFile>();
+        for (FutureTask<HistoryFile> file : files) {
+            written.add(resultOf(file));
+        }
+        return written;
+    }
+
+    private static HistoryFile write(HistoryFile.Writer file, List<Arrival> contents) throws IOException {
+        var bytes = new ByteWriter();
+        var lifetime = new Lifetime(0, 0);
+        for (Arrival arrival : contents) {
+            encode(arrival, bytes.clear());
+            file.add(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
+            lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
+        }
+        return file.seal(lifetime);
+    }
+
+    private static void encode(Arrival arrival, ByteWriter out) throws IOException {
+        try {
+            ArchivedBlock.encode(arrival.source().read(), out);
+        } catch (MalformedException damaged) {
+            // An empty block reads as damaged, so readers and the scrub report it until it is repaired.
+            out.clear();
+        }
+    }
+
+    private static HistoryFile resultOf(Future<HistoryFile> file) throws IOException {
+        try {
+            return file.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while a history file was being written", e);
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case Error cause -> throw cause;
+                case null, default -> throw new IOException(e);
+            }
+        }
+    }
+}
