@@ -14,8 +14,13 @@ import org.tallystick.storage.device.Disk;
  * quiet partition with a limit by size do, it moves them to a new file first.
  */
 final class Reclaimer {
-    /** How many files that are still needed one run looks at, among those due first and again among all the rest. */
-    private static final int LOOKS = 4;
+    /**
+     * How many blocks of files that stay one run looks at, among those due first and again among all the rest. It counts
+     * blocks, so that a crowd of small files does not keep it from the large ones.
+     */
+    private static final int LOOKS = 8192;
+
+    private static final int LOOKS_FOR_A_FILE = 64;
 
     private final Disk disk;
     private final ArchiveIndex index;
@@ -53,24 +58,24 @@ final class Reclaimer {
     /** Returns where to go on: the first file again, once it has seen the last. */
     private ArchiveIndex.FileKey sweep(ArchiveIndex.FileKey from, TrimPoints trimmed) throws IOException {
         ArchiveIndex.FileKey next = from;
-        for (int kept = 0; kept < LOOKS; ) {
+        for (int looks = 0; looks < LOOKS; ) {
             Optional<ArchiveIndex.FileKey> file = index.fileFrom(next);
             if (file.isEmpty()) {
                 return ArchiveIndex.FileKey.FIRST;
             }
-            kept += free(file.get(), trimmed) ? 0 : 1;
+            Inventory inventory = index.inventory(file.get())
+                    .or(() -> directoryOf(file.get().file()).map(Inventory::of))
+                    .orElse(null);
+            if (inventory == null || !free(file.get(), inventory, trimmed)) {
+                looks += LOOKS_FOR_A_FILE
+                        + (inventory == null ? 0 : inventory.items().size());
+            }
             next = file.get().next();
         }
         return next;
     }
 
-    private boolean free(ArchiveIndex.FileKey key, TrimPoints trimmed) throws IOException {
-        Inventory file = index.inventory(key)
-                .or(() -> directoryOf(key.file()).map(Inventory::of))
-                .orElse(null);
-        if (file == null) {
-            return false;
-        }
+    private boolean free(ArchiveIndex.FileKey key, Inventory file, TrimPoints trimmed) throws IOException {
         List<Inventory.Item> needed = file.items().stream()
                 .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
                 .toList();
@@ -105,8 +110,7 @@ final class Reclaimer {
     }
 
     private void delete(ArchiveIndex.FileKey key, Inventory file) throws IOException {
-        // The file goes first: an entry without its file is tidied up next time, but a file without its entry would
-        // stay.
+        // The file goes first: an entry left behind is tidied up next time, but a file would stay for ever.
         if (exists(key.file())) {
             disk.delete(HistoryFile.NAMES.name(key.file()));
             disk.syncFolder();
