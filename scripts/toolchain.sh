@@ -72,6 +72,13 @@ MESSAGE
     exit 1
 }
 
+# A container may see all of its host's cores, and be allowed the time of only a few.
 core_count() {
-    nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
+    local cores quota period
+    cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+    read -r quota period <<<"$(cat /sys/fs/cgroup/cpu.max /sys/fs/cgroup/cpu/cpu.cfs_{quota,period}_us 2>/dev/null | tr '\n' ' ')"
+    if [[ $quota =~ ^[0-9]+$ ]] && ((quota < cores * period)); then
+        cores=$(((quota + period - 1) / period))
+    fi
+    echo "$cores"
 }
