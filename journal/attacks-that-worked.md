@@ -12,6 +12,7 @@ each member.
 | Two liars who follow each other in a succession: the first is deposed, and the second hands the partition back. | A slice was still out after 60 s of simulated time. | A leader cannot pass on work that it was brought in to do. |
 | A leader shows batches to one follower only. They are never locked, so no timer runs. | The follower held all 200 MiB that it was sent. | 64 MiB on one leader's word. Descendants of a certified batch's rivals are dropped. |
 | Invent 40,000 publishers in a partition, or in the governance log. | No new app of any member could ever publish there. | Each member has 1/n of the table. |
+| Pad the governance log, which is never trimmed and which a node loads whole. | Found by reading. | 20,000 records of 512 bytes for each member. |
 | Ask for a lock again and again. | 10,000 questions of 13 bytes drew 10 GB, on the lane that leader changes need. | 32 MB/s for each peer. |
 | Send slices that skip a number, as a peer and as apps. | 9 of an honest app's 10 slices were refused as busy. | A peer's slice is passed on only if it is next. Another member's apps share 8 MiB. |
 | Propose for 4,096 future views of an honest leader's partition. | Publishing there allocated 69 MB in place of 11. | 128 such leaves for each proposer and partition. |
@@ -29,7 +30,6 @@ A lying witness could keep the one trial of staleness busy.
 
 **Still open.** These need quotas or access control, or cost only time:
 
-- Any app can pad the governance log, which is never trimmed and which a node loads whole when it starts.
 - A topic with a retention of 1 KiB and thousands of publishers makes every batch cost a checkpoint over all of them. So
   does each false checkpoint from a leader. Both run on the replica's thread.
 - Batches held before a restart are charged to nobody, so each restart gives a liar another 64 MiB.

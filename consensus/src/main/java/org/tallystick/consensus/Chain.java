@@ -28,7 +28,7 @@ final class Chain {
     private LogSummary summary;
     private final Map<PublisherId, SequenceState> certifiedSequences;
 
-    private final PublisherCount certifiedPublishers;
+    private final Quotas certifiedQuotas;
     private final HeldBatches held;
 
     /** The one line of held batches that this replica backs in its present view, and the sequences after them. */
@@ -36,7 +36,7 @@ final class Chain {
 
     private final Map<PublisherId, SequenceState> backedSequences = new HashMap<>();
     private long backedBytes;
-    private PublisherCount publishersAtTip;
+    private Quotas quotasAtTip;
 
     Chain(
             Context context,
@@ -49,9 +49,9 @@ final class Chain {
         this.summary = summary.copy();
         this.certified = certified;
         this.certifiedSequences = new HashMap<>(sequences);
-        certifiedPublishers = new PublisherCount(context.seat.size());
-        sequences.keySet().forEach(certifiedPublishers::add);
-        publishersAtTip = certifiedPublishers.copy();
+        certifiedQuotas = new Quotas(certified.partition(), context.seat.size());
+        certifiedQuotas.recount(sequences);
+        quotasAtTip = certifiedQuotas.copy();
         this.held = new HeldBatches(context.custody);
         held.forEach(batch -> hold(batch, Custody.NOBODY));
     }
@@ -88,23 +88,23 @@ final class Chain {
     }
 
     /** A copy, for trying out a batch that would follow the tip. */
-    PublisherCount publishersAtTip() {
-        return publishersAtTip.copy();
+    Quotas quotasAtTip() {
+        return quotasAtTip.copy();
     }
 
-    boolean isFullFor(PublisherId publisher) {
-        return !certifiedPublishers.hasRoomFor(publisher) && !certifiedSequences.containsKey(publisher);
+    boolean isFullFor(SliceHeader slice) {
+        return !certifiedQuotas.hasRoomFor(slice);
     }
 
     /** True if each slice is its publisher's next, were the batch added at the tip. */
     boolean isInSequence(Batch batch) {
         var inBatch = new HashMap<PublisherId, SequenceState>();
-        PublisherCount publishers = publishersAtTip();
+        Quotas quotas = quotasAtTip();
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             SequenceState before = inBatch.put(header.publisher(), SequenceState.after(header));
             if (!(before != null ? before : sequenceAtTip(header.publisher())).isFollowedBy(header)
-                    || !publishers.admit(header)) {
+                    || !quotas.admit(header)) {
                 return false;
             }
         }
@@ -179,7 +179,7 @@ final class Chain {
         backedBytes += next.sizeBytes();
         for (Slice slice : next.slices()) {
             backedSequences.put(slice.header().publisher(), SequenceState.after(slice.header()));
-            publishersAtTip.admit(slice.header());
+            quotasAtTip.admit(slice.header());
         }
     }
 
@@ -187,7 +187,7 @@ final class Chain {
         backed.clear();
         backedSequences.clear();
         backedBytes = 0;
-        publishersAtTip = certifiedPublishers.copy();
+        quotasAtTip = certifiedQuotas.copy();
         path.forEach(this::back);
     }
 
@@ -197,8 +197,7 @@ final class Chain {
         summary = LogSummary.at(start);
         certifiedSequences.clear();
         start.sequences().forEach(entry -> certifiedSequences.put(entry.publisher(), SequenceState.of(entry)));
-        certifiedPublishers.clear();
-        certifiedSequences.keySet().forEach(certifiedPublishers::add);
+        certifiedQuotas.recount(certifiedSequences);
         backOnly(List.of());
         held.keepDescendantsOf(certified);
     }
@@ -217,9 +216,9 @@ final class Chain {
                 SequenceState state = SequenceState.after(slice.header());
                 certifiedSequences.put(slice.header().publisher(), state);
                 backedSequences.remove(slice.header().publisher(), state);
-                certifiedPublishers.admit(slice.header());
+                certifiedQuotas.admit(slice.header());
                 if (!wasBacked) {
-                    publishersAtTip.admit(slice.header());
+                    quotasAtTip.admit(slice.header());
                 }
             }
             summary.add(batch, retention, _ -> {});

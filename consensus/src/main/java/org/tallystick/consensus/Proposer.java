@@ -153,13 +153,13 @@ final class Proposer {
     private List<Submission> choose(Partition partition) {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
-        PublisherCount publishers = partition.chain.publishersAtTip();
+        Quotas quotas = partition.chain.quotasAtTip();
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = partition.chain.sequenceAtTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
-                if (!publishers.admit(next.header())) {
+                if (!quotas.admit(next.header())) {
                     break;
                 }
                 bytes += next.submission().sizeBytes();

@@ -149,7 +149,7 @@ final class Requests {
     boolean isNext(Partition partition, Backlog.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && !partition.chain.isFullFor(publisher);
+                && !partition.chain.isFullFor(request.header());
     }
 
     void sendToNewLeader(Partition partition) {
@@ -192,11 +192,7 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             allowances.release(request);
-            refuse(
-                    request,
-                    partition.chain.isFullFor(request.header().publisher())
-                            ? Refusal.TOO_MANY_PUBLISHERS
-                            : Refusal.SEQUENCE_GAP);
+            refuse(request, partition.chain.isFullFor(request.header()) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
         }
     }
 

@@ -1,11 +1,13 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -18,6 +20,8 @@ import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -91,8 +95,32 @@ class AttackTest {
                 group.firstSlices(LIAR, partition, IntStream.of(Limits.MAX_PUBLISHERS_PER_PARTITION), new byte[1]));
         group.runFor(3 * SECOND);
 
-        assertThat(victim.refusals).containsExactly(Refusal.TOO_MANY_PUBLISHERS);
+        assertThat(victim.refusals).containsExactly(Refusal.OVER_QUOTA);
         publishThroughTheVictim(partition);
+        assertThat(victim.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void paddingTheGovernanceLogUsesUpOnlyThatMembersShareOfIt() {
+        assertThatThrownBy(() -> group.hosts
+                        .get(2)
+                        .inspect(group.firstSlices(LIAR, 0, IntStream.of(0), MEBIBYTE)
+                                .getFirst()))
+                .isInstanceOf(NoSuchElementException.class);
+        int publishers = 1_000;
+        for (int sequence = 0; sequence < Catalog.MAX_COMMANDS_PER_MEMBER / publishers; sequence++) {
+            liar.submit(group.slices(LIAR, 0, IntStream.range(0, publishers), sequence, new byte[100]));
+            group.runFor(SECOND / 10);
+        }
+        long height = victim.height(0);
+        liar.submit(
+                group.slices(LIAR, 0, IntStream.of(0), Catalog.MAX_COMMANDS_PER_MEMBER / publishers, new byte[100]));
+        group.runFor(3 * SECOND);
+
+        assertThat(liar.refusals).containsExactly(Refusal.OVER_QUOTA);
+        assertThat(victim.height(0)).isEqualTo(height);
+        group.submit(0, 0, 0, List.of(0), new CreateTopic("still-possible", 1).encode());
+        group.runUntil(() -> victim.replica.status().partitions() == 2);
         assertThat(victim.replica.status().leaderChanges()).isZero();
     }
 

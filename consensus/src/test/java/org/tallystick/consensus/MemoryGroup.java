@@ -17,6 +17,7 @@ import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -200,10 +201,11 @@ final class MemoryGroup {
         }
 
         void submit(List<Submission> slices) {
-            later(
-                    0,
-                    () -> slices.forEach(slice ->
-                            replica.onSubmission(inspector.inspect(slice).orElseThrow())));
+            later(0, () -> slices.forEach(slice -> replica.onSubmission(inspect(slice))));
+        }
+
+        Authentic inspect(Submission slice) {
+            return inspector.inspect(slice).orElseThrow();
         }
 
         /** Signs a statement that the replica never made, and sends it to its peers. */

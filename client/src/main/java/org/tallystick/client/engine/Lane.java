@@ -12,6 +12,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
@@ -294,7 +295,7 @@ final class Lane {
         return switch (reason) {
             case NOT_AUTHENTIC -> true;
             case SEQUENCE_GAP -> flight.maySkip;
-            case TOO_MANY_PUBLISHERS -> provenNextSequence == 0;
+            case OVER_QUOTA -> provenNextSequence == 0 || flight.header.partition() == Catalog.GOVERNANCE_PARTITION;
             default -> false;
         };
     }
@@ -309,8 +310,8 @@ final class Lane {
                         "Sequence number " + flight.header.firstSequence() + " skips numbers: the log expects "
                                 + provenNextSequence + ". The message was not published. Send the missing ones first.")
                 : new ClientException(
-                        Failure.TOO_MANY_PUBLISHERS,
-                        "The partition has as many publisher IDs as it may, so the message was not published. Publish under an ID that it already knows, or to another partition.");
+                        Failure.OVER_QUOTA,
+                        "This member's apps have used up their share of the partition's publisher IDs, or of the governance log, so the message was not published. Publish under an ID that the partition already knows, or to another partition.");
         abandon(any -> error);
     }
 

@@ -22,8 +22,8 @@ public enum Failure {
     SEQUENCE_GAP,
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
     RECEIPT_EXPIRED,
-    /** f+1 members say that the partition has as many publisher IDs as it may. The message was not published. */
-    TOO_MANY_PUBLISHERS,
+    /** f+1 members say that this member's apps have used up their share of the partition. The message was not published. */
+    OVER_QUOTA,
     /** A later process has taken over this publisher ID. The message was not published. */
     FENCED,
     /** The credential is not valid in this exchange. */

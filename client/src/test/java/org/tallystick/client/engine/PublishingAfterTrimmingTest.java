@@ -122,14 +122,13 @@ class PublishingAfterTrimmingTest {
 
     @Test
     void aFullTableOfPublishersTakesThreeMembersToBelieve() {
-        Function<Slice, @Nullable ToClient> refuse =
-                slice -> ToClient.Refused.of(slice.header(), Refusal.TOO_MANY_PUBLISHERS);
+        Function<Slice, @Nullable ToClient> refuse = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA);
         exchange.nodes.subList(0, 2).forEach(node -> node.answersInstead = refuse);
         assertThat(exchange.await(publisher.send(text("a"))).offset()).isZero();
 
         exchange.nodes.forEach(node -> node.answersInstead = refuse);
         assertThat(exchange.failureOf(publisher.send(text("b").withPartition(1)))
                         .failure())
-                .isEqualTo(Failure.TOO_MANY_PUBLISHERS);
+                .isEqualTo(Failure.OVER_QUOTA);
     }
 }

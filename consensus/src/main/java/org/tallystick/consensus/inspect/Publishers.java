@@ -10,7 +10,9 @@ import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.Credential;
@@ -39,13 +41,13 @@ final class Publishers {
 
     /** The check that every honest member is sure to agree with. */
     boolean isSigned(Submission submission) {
-        Known app = lookUp(submission.credential());
+        Known app = lookUp(submission);
         return app != null && isSignedBy(app, submission.slice());
     }
 
     /** The cheap check. Only the app and this node know the tag's key, so it proves as much to this node. */
     boolean isTaggedOrSigned(Submission submission) {
-        Known app = lookUp(submission.credential());
+        Known app = lookUp(submission);
         if (app == null) {
             return false;
         }
@@ -63,7 +65,14 @@ final class Publishers {
                 app.key(), authorship.signedMessage(seat.roster().exchange(), slice.header()), authorship.signature());
     }
 
-    private @Nullable Known lookUp(Credential credential) {
+    /** Null if no credential entitles anyone to this slice. */
+    private @Nullable Known lookUp(Submission submission) {
+        Records records = submission.slice().records();
+        if (submission.header().partition() == Catalog.GOVERNANCE_PARTITION
+                && records.sizeBytes() > records.count() * Catalog.MAX_COMMAND_BYTES) {
+            return null;
+        }
+        Credential credential = submission.credential();
         Known app = known.getIfPresent(credential);
         if (app == null && credential.isValidIn(seat.roster())) {
             PublicKeys keys = credential.app().keys();

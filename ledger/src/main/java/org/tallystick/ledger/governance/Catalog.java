@@ -26,6 +26,12 @@ public final class Catalog {
     /** Bounds a node's memory, whatever apps ask for. */
     public static final int MAX_PARTITIONS_PER_GROUP = 50_000;
 
+    /** The log is never trimmed and everyone replays it, so each member's apps may add only so much. */
+    public static final int MAX_COMMANDS_PER_MEMBER = 20_000;
+
+    /** On average, within one slice. */
+    public static final int MAX_COMMAND_BYTES = 512;
+
     private final Map<String, Topic> byName = new HashMap<>();
     private final NavigableMap<Integer, Topic> byFirstPartition = new TreeMap<>();
     private final int[] partitionsByGroup;

@@ -7,12 +7,12 @@ public enum Refusal {
     /** The node holds too much that is waiting. Send it again shortly. */
     BUSY,
     UNKNOWN_PARTITION,
-    /** The credential or the signature is wrong. */
+    /** The credential or the signature is wrong, or the slice is too large to be governance commands. */
     NOT_AUTHENTIC,
     /** Sequence numbers before this slice's first are neither in the log nor on their way. */
     SEQUENCE_GAP,
     /** The node's disk is nearly full. */
     DISK_FULL,
-    /** The publisher is new to a partition in which its member's apps have as many publishers as they may. */
-    TOO_MANY_PUBLISHERS
+    /** The publisher's member has used up its share of the partition's publishers, or of the governance log. */
+    OVER_QUOTA
 }
