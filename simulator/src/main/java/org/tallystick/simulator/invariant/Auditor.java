@@ -25,6 +25,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
@@ -84,7 +85,12 @@ public final class Auditor {
 
     public void onSynced(int member, List<JournalRecord> records) {
         if (cast.isHonest(member)) {
-            records.forEach(synced.get(member)::apply);
+            for (JournalRecord record : records) {
+                synced.get(member).apply(record);
+                if (record instanceof JournalRecord.Skipped(LogStart start)) {
+                    retention.onJump(cast.nameOf(member), start);
+                }
+            }
         }
     }
 

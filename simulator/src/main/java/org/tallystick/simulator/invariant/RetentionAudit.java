@@ -12,6 +12,7 @@ import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
 import org.tallystick.simulator.world.Founders;
@@ -54,6 +55,16 @@ final class RetentionAudit {
                         && describes(checkpoint.start(), before),
                 () -> Describe.batch(batch) + " holds " + checkpoint);
         checkTrim(batch, before, (int) checkpoint.start().height());
+    }
+
+    /** The snapshot itself was checked when its checkpoint was certified. */
+    void onJump(String member, LogStart start) {
+        Invariant.CHECKPOINTS_ARE_TRUE.require(
+                new SequenceTree(start.sequences())
+                        .root()
+                        .equals(start.snapshot().sequencesRoot()),
+                () -> member + " stored false sequence numbers for partition "
+                        + start.trim().partition());
     }
 
     private static boolean describes(Snapshot snapshot, List<Batch> log) {
