@@ -225,6 +225,7 @@ final class NodeProcess implements Effects {
                     () -> machine + " announced " + Describe.range(certified) + " after height " + before);
             world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
         }
+        machine.onCertified(certified);
         serving.certified(batches, range);
     }
 
