@@ -226,22 +226,18 @@ public final class SimulatedExchange {
 
     /** Until no honest member's history files are much larger than what is not trimmed. The journal has a fixed size. */
     public void runUntilSpaceIsFreed() {
-        await(
-                Invariant.EXPIRED_DATA_GOES,
-                () -> honest().stream()
-                        .filter(machine -> machine.drives().bytesOfHistory() > allowedBytes(machine) + SPARE_BYTES)
-                        .findFirst()
-                        .map(machine -> machine + " keeps " + machine.drives().bytesOfHistory() + " bytes where "
-                                + allowedBytes(machine) + " would do"));
-    }
-
-    private long allowedBytes(Machine machine) {
-        Chronicle chronicle = stage.chronicle();
-        return chronicle.partitions().stream()
-                .flatMap(partition -> chronicle.log(partition).stream()
-                        .skip(machine.lastRangeEndUpTo(partition, chronicle.trimmedHeights(partition))))
-                .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
-                .sum();
+        await(Invariant.EXPIRED_DATA_GOES, () -> {
+            Chronicle chronicle = stage.chronicle();
+            long allowedBytes = chronicle.partitions().stream()
+                    .flatMap(partition -> chronicle.log(partition).stream().skip(chronicle.trimmedHeights(partition)))
+                    .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
+                    .sum();
+            return honest().stream()
+                    .filter(machine -> machine.drives().bytesOfHistory() > allowedBytes + SPARE_BYTES)
+                    .findFirst()
+                    .map(machine -> machine + " keeps " + machine.drives().bytesOfHistory() + " bytes where "
+                            + allowedBytes + " would do");
+        });
     }
 
     /** The leader in the highest view that an honest member is in. */

@@ -1,18 +1,12 @@
 package org.tallystick.simulator.machine;
 
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.Violation;
@@ -30,7 +24,6 @@ public final class Machine {
     private final String name;
     private final Clock clock;
     private final Drives drives;
-    private final Map<Integer, NavigableSet<Long>> rangeEnds = new HashMap<>();
     private Conduct conduct = Conduct.HONEST;
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
@@ -157,18 +150,6 @@ public final class Machine {
     /** How far a partition is certified on its disk, or 0 while it is down. */
     public long height(int partition) {
         return process == null ? 0 : process.store().height(partition);
-    }
-
-    void onCertified(CertifiedRange range) {
-        NavigableSet<Long> ends = rangeEnds.computeIfAbsent(range.partition(), _ -> new TreeSet<>(Set.of(0L)));
-        ends.tailSet(range.first().height(), true).clear();
-        ends.addAll(List.of(range.first().height() - 1, range.last().height()));
-    }
-
-    /** A store frees whole ranges, as it must keep the batches under one certificate together. */
-    public long lastRangeEndUpTo(int partition, long height) {
-        return Objects.requireNonNullElse(
-                rangeEnds.getOrDefault(partition, new TreeSet<>()).floor(height), 0L);
     }
 
     public long scrubRounds() {

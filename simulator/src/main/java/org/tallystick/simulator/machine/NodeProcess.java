@@ -225,7 +225,6 @@ final class NodeProcess implements Effects {
                     () -> machine + " announced " + Describe.range(certified) + " after height " + before);
             world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
         }
-        machine.onCertified(certified);
         serving.certified(batches, range);
     }
 
