@@ -18,7 +18,7 @@ and on which peers saw the lost votes. The simulator runs recovery on a copy, an
 honest peer has a later counter on its disk.
 
 **Failures are kept as stories, not as seeds.** Any change to the code changes what a seed means. Seed 222, for one,
-passed on one commit and failed a dozen commits later, on a limit that had been there all along.
+passed on one commit and failed a dozen commits later, on a bug that had been there all along.
 
 ## Results
 
@@ -37,10 +37,11 @@ simulated hours. They held 1,483,291 acknowledgements, 79,711 view changes (15,0
 | That fix left a wiped member unable to rejoin when its peers disagreed on the next leader. | 2 of 10,000 | They complain instead of planning, as complaints about different views add up. | `aWipedLeaderRejoins…` |
 | A quorum that had attested a new topic, but lacked its certificate, told a client that it did not exist. | 1 of about 1,000 | Answers about the governance log wait for what the node has attested. | `aTopicThatOnlyOneMember…` |
 | The scrub never read a history file's directory. Once the index was lost too, the whole file was set aside. | 1 of 10,000 | The scrub checks directories, and writes such a file anew. | `theScrubMendsARottenDirectory…` |
+| A member that had fetched a range under one certificate kept its trimmed batches, while the trim point lay inside it. | Seed 222 of one commit | The store drops the trimmed start of a block. | None: seeds check the space used |
 | The store took another append after a sync had failed in the background. | 1 of 600 | It stops at once. | Checked at every sync |
 
-It also showed two limits, which are now documented. A publisher that restarts with its clock set back, after its earlier
-messages have expired, can be told `OUTCOME_UNKNOWN`. And a range fetched under one certificate is freed only as a whole.
+It also showed a limit, which is now documented. A publisher that restarts with its clock set back, after its earlier
+messages have expired, can be told `OUTCOME_UNKNOWN`.
 
 No seed forked a log, lost an acknowledged message, or delivered a false one.
 
@@ -50,6 +51,7 @@ No seed forked a log, lost an acknowledged message, or delivered a false one.
   and the check now allows exactly that.
 - When the check on failed syncs fired, it was narrowed to the file that had failed. That was a mistake: the store was wrong,
   and the wide check is back.
+- The bound on disk space was nearly widened in the same way, to whole ranges. But a lying source chooses the ranges.
 - The storm of asks first showed only as a slow run. It now has an invariant, and a run has a limit on its events.
 
 ## Planted bugs
