@@ -36,3 +36,19 @@ and the replica's ticks 0.6.
 
 From kill -9 to current took 4.7, 5.1 and 6.5 s at loads of 58 to 154, and once 16.1 s at a load of 131. In a profile of
 one start, recovery was 12% of the main thread's time, and most of the rest was loading classes and native libraries.
+
+## Measured again: `tools/idle` on 3ffaf73
+
+With fewer idle heartbeats and ticks, with checkpoints, and on a nearly quiet machine (load 8 to 9 on 32 cores).
+
+| Seconds after the traffic | CPU of one core, lowest to highest node | Resident memory |
+|---|---|---|
+| 0 to 30 | 2.8 to 3.6% | 283 to 328 MiB |
+| 30 to 60 | 6.7 to 8.3% | 298 to 358 MiB |
+| 60 to 90 | 3.2 to 4.1% | 301 to 385 MiB |
+| 90 to 120 | 1.6 to 2.2% | 301 to 385 MiB |
+
+One node went from kill -9 to current in 2.5 s, and all seven in 2.8 s.
+
+So a settled node meets the 5% goal, but the second window does not. Each partition's one checkpoint falls due a minute
+after its message, which is the likely cause; that window was not profiled.
