@@ -3,11 +3,13 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Checksums;
@@ -51,6 +53,36 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
     public Optional<BatchLocation> locate(long height) throws IOException {
         ByteBuffer batch = readAll().batches().get((int) (height - firstHeight()));
         return Optional.of(new BatchLocation(file(), (long) entry.position() + batch.position(), batch.remaining()));
+    }
+
+    /** How long {@link #suffixAfter} would be. It reads only the batches' lengths, so no checksum vouches for it. */
+    long estimateLengthAfter(long height) throws IOException {
+        var lengths = ByteBuffer.allocate(Integer.BYTES * countUpTo(height));
+        disk.read(file(), entry.position(), lengths);
+        long dropped = lengths.capacity();
+        for (int at = 0; at < lengths.capacity(); at += Integer.BYTES) {
+            dropped += Integer.toUnsignedLong(lengths.getInt(at));
+        }
+        return Math.max(0, entry.length() - dropped);
+    }
+
+    /**
+     * The batches above a height, which is one of this block's but not its last. Damage anywhere in the block throws.
+     *
+     * @param publishers the partition's, in the order of their rows
+     */
+    Suffix suffixAfter(long height, List<PublisherId> publishers) throws IOException {
+        Piece whole = readAll();
+        int dropped = countUpTo(height);
+        BlockStart start = start().after(whole.decode().batches().subList(0, dropped), publishers);
+        var rest = new Piece(whole.batches().subList(dropped, entry.batchCount()), whole.certificate());
+        var bytes = new ByteWriter();
+        encode(rest, bytes);
+        return new Suffix(start, rest.batches().size(), rest.batchBytes(), bytes);
+    }
+
+    private int countUpTo(long height) {
+        return (int) (height + 1 - firstHeight());
     }
 
     byte[] readBytes() throws IOException {

@@ -7,10 +7,14 @@ import org.tallystick.ledger.codec.Encodable;
 
 /** Just enough about a history file to tell how much of it is still needed. */
 record Inventory(long file, Lifetime lifetime, List<Item> items) implements Encodable {
-    record Item(int partition, long lastHeight, int length) implements Encodable {
+    record Item(int partition, long lastHeight, int batchCount, int length) implements Encodable {
+        long firstHeight() {
+            return lastHeight - batchCount + 1;
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u32(partition).i64(lastHeight).u32(length);
+            out.u32(partition).i64(lastHeight).u16(batchCount).u32(length);
         }
     }
 
@@ -19,13 +23,16 @@ record Inventory(long file, Lifetime lifetime, List<Item> items) implements Enco
                 file.number(),
                 file.lifetime(),
                 file.blocks().stream()
-                        .map(block -> new Item(block.partition(), block.lastHeight(), block.length()))
+                        .map(block ->
+                                new Item(block.partition(), block.lastHeight(), block.batchCount(), block.length()))
                         .toList());
     }
 
     static Inventory read(ByteReader in) {
         return new Inventory(
-                in.u64(), Lifetime.read(in), in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u32())));
+                in.u64(),
+                Lifetime.read(in),
+                in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u16(), in.u32())));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -11,7 +12,7 @@ import org.tallystick.storage.device.Disk;
 
 /**
  * Deletes history files whose blocks are all trimmed. Where a few blocks would keep a large file alive, as those of a
- * quiet partition with a limit by size do, it moves them to a new file first.
+ * quiet partition with a limit by size do, it moves them to a new file first, less their trimmed batches.
  */
 final class Reclaimer {
     /**
@@ -25,6 +26,7 @@ final class Reclaimer {
     private final Disk disk;
     private final ArchiveIndex index;
     private final Archive archive;
+    private final Cutter cutter;
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
     private long newsAtLapStart;
@@ -34,6 +36,7 @@ final class Reclaimer {
         this.disk = disk;
         this.index = index;
         this.archive = archive;
+        this.cutter = new Cutter(disk, index);
     }
 
     /** @param files how many have been written so far */
@@ -81,9 +84,12 @@ final class Reclaimer {
                 .toList();
         if (!needed.isEmpty()) {
             int worthMovingAt = trimmed.newestMillis() < file.lifetime().dyingFromMillis() ? 2 : 16;
-            if (needed.size() == file.items().size()
-                    || bytes(needed) * worthMovingAt > bytes(file.items())
-                    || !move(key.file(), needed, file.lifetime())) {
+            Map<Inventory.Item, Suffix> suffixes = cutter.cutToFit(
+                            key.file(), needed, bytes(file.items()) / worthMovingAt, trimmed)
+                    .orElse(null);
+            if (suffixes == null
+                    || (suffixes.isEmpty() && needed.size() == file.items().size())
+                    || !move(key.file(), needed, suffixes, file.lifetime())) {
                 return false;
             }
         }
@@ -100,7 +106,7 @@ final class Reclaimer {
         nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
         if (key != null && directoryOf(key.file()).isEmpty()) {
             Inventory file = index.inventory(key).orElse(null);
-            if (file != null && move(key.file(), file.items(), file.lifetime())) {
+            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime())) {
                 delete(key, file);
                 notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
                         + " damaged, and has written the file anew. Nothing is lost. Check the disk.");
@@ -118,7 +124,10 @@ final class Reclaimer {
         index.remove(key, file.items());
     }
 
-    private boolean move(long from, List<Inventory.Item> needed, Lifetime lifetime) throws IOException {
+    /** @param suffixes what to write instead of some of the blocks; the others are copied as they are */
+    private boolean move(
+            long from, List<Inventory.Item> needed, Map<Inventory.Item, Suffix> suffixes, Lifetime lifetime)
+            throws IOException {
         var blocks = new ArrayList<BlockEntry>();
         for (Inventory.Item item : needed) {
             index.block(from, item).ifPresent(blocks::add);
@@ -128,12 +137,18 @@ final class Reclaimer {
         }
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
-        for (BlockEntry block : blocks) {
-            file.add(
-                    block.start(),
-                    block.batchCount(),
-                    block.batchBytes(),
-                    bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
+        for (int i = 0; i < blocks.size(); i++) {
+            BlockEntry block = blocks.get(i);
+            Suffix suffix = suffixes.get(needed.get(i));
+            if (suffix != null) {
+                file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
+            } else {
+                file.add(
+                        block.start(),
+                        block.batchCount(),
+                        block.batchBytes(),
+                        bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
+            }
         }
         archive.adopt(file.seal(lifetime));
         return true;

@@ -161,6 +161,15 @@ public final class Memory implements TrimPoints {
         }
     }
 
+    @Override
+    public Optional<List<PublisherId>> publishersSince(int partition, long skippedTo) {
+        synchronized (state) {
+            return partitionOf(partition).log.bounds().skippedTo() == skippedTo
+                    ? Optional.of(publishers(partition))
+                    : Optional.empty();
+        }
+    }
+
     public Retention retention(int partition) {
         synchronized (state) {
             return state.catalog.retentionOf(partition);

@@ -1,0 +1,89 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+
+/**
+ * Cuts blocks that have a trim point inside them. A range that came with one certificate is one block however large it
+ * is, and its source chose where it ends, so keeping such blocks whole would let a peer choose how much space we waste.
+ * It writes nothing, and a block that it cannot read or place stays whole.
+ */
+final class Cutter {
+    private final Disk disk;
+    private final ArchiveIndex index;
+
+    private record Cut(Inventory.Item item, long afterHeight) {}
+
+    Cutter(Disk disk, ArchiveIndex index) {
+        this.disk = disk;
+        this.index = index;
+    }
+
+    /** The suffixes of those blocks that can be cut. Empty if they and the other blocks would exceed {@code maxBytes}. */
+    Optional<Map<Inventory.Item, Suffix>> cutToFit(
+            long file, List<Inventory.Item> blocks, long maxBytes, TrimPoints trimmed) {
+        var cuts = new ArrayList<Cut>();
+        long bytes = 0;
+        for (Inventory.Item block : blocks) {
+            long start = trimmed.startHeight(block.partition());
+            if (block.firstHeight() <= start && start < block.lastHeight()) {
+                cuts.add(new Cut(block, start));
+            } else {
+                bytes += block.length();
+            }
+        }
+        // Most files are ruled out with no read at all, and most of the rest by a few bytes of each block.
+        long estimate = bytes;
+        for (int i = 0; i < cuts.size() && estimate <= maxBytes; i++) {
+            estimate += estimate(file, cuts.get(i));
+        }
+        if (estimate > maxBytes) {
+            return Optional.empty();
+        }
+        // Only real sizes decide, or a block that cannot be cut would be moved again and again.
+        var suffixes = new HashMap<Inventory.Item, Suffix>();
+        for (Cut cut : cuts) {
+            Optional<Suffix> suffix = suffix(file, cut, trimmed);
+            suffix.ifPresent(found -> suffixes.put(cut.item(), found));
+            bytes += suffix.map(found -> found.bytes().size()).orElse(cut.item().length());
+            if (bytes > maxBytes) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(suffixes);
+    }
+
+    private long estimate(long file, Cut cut) {
+        try {
+            BlockEntry entry = index.block(file, cut.item()).orElse(null);
+            return entry == null
+                    ? cut.item().length()
+                    : new ArchivedBlock(disk, entry).estimateLengthAfter(cut.afterHeight());
+        } catch (IOException | MalformedException damage) {
+            return cut.item().length();
+        }
+    }
+
+    private Optional<Suffix> suffix(long file, Cut cut, TrimPoints trimmed) {
+        try {
+            BlockEntry entry = index.block(file, cut.item()).orElse(null);
+            if (entry == null) {
+                return Optional.empty();
+            }
+            var publishers =
+                    trimmed.publishersSince(entry.partition(), entry.start().skippedTo());
+            return publishers.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new ArchivedBlock(disk, entry).suffixAfter(cut.afterHeight(), publishers.get()));
+        } catch (IOException | MalformedException damage) {
+            // Readers and the scrub report it. It must not get a fresh checksum.
+            return Optional.empty();
+        }
+    }
+}
