@@ -37,7 +37,7 @@ simulated hours. They held 1,483,291 acknowledgements, 79,711 view changes (15,0
 | That fix left a wiped member unable to rejoin when its peers disagreed on the next leader. | 2 of 10,000 | They complain instead of planning, as complaints about different views add up. | `aWipedLeaderRejoins…` |
 | A quorum that had attested a new topic, but lacked its certificate, told a client that it did not exist. | 1 of about 1,000 | Answers about the governance log wait for what the node has attested. | `aTopicThatOnlyOneMember…` |
 | The scrub never read a history file's directory. Once the index was lost too, the whole file was set aside. | 1 of 10,000 | The scrub checks directories, and writes such a file anew. | `theScrubMendsARottenDirectory…` |
-| A member that had fetched a range under one certificate kept its trimmed batches, while the trim point lay inside it. | Seed 222 of one commit | The store drops the trimmed start of a block. | None: seeds check the space used |
+| A member that had fetched a range under one certificate kept its trimmed batches, while the trim point lay inside it. | Seed 222 of one commit | The store drops the trimmed start of a block. | `LongRangeTest` (storage) |
 | The store took another append after a sync had failed in the background. | 1 of 600 | It stops at once. | Checked at every sync |
 
 It also showed a limit, which is now documented. A publisher that restarts with its clock set back, after its earlier
