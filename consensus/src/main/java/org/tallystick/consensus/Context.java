@@ -24,6 +24,9 @@ final class Context {
 
     DiskSpace diskSpace = DiskSpace.ENOUGH;
 
+    /** When this node last became current. No delay from before then is held against anyone. */
+    long currentSince = NEVER;
+
     long leaderChanges;
 
     /** The replica's parts do not call each other in circles. They note a change here, and it is followed up later. */

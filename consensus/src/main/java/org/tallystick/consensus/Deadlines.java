@@ -112,6 +112,6 @@ final class Deadlines {
     }
 
     private long waited(Partition partition, long since) {
-        return context.since(Math.max(since, Math.max(partition.timers.leaderSince, peers.currentSince())));
+        return context.since(Math.max(since, Math.max(partition.timers.leaderSince, context.currentSince)));
     }
 }

@@ -141,6 +141,11 @@ final class Partition {
                 || backlogs.values().stream().anyMatch(backlog -> timers.isFromBeforeThisLeader(backlog.since));
     }
 
+    /** What it proposed while cut off never reached a quorum. Renewing the view now is quicker than being timed out. */
+    void giveUpLostProposals() {
+        mayPropose &= chain.lastBacked() == null;
+    }
+
     /** True if some batch may be committed and still lacks its certificate. */
     boolean hasUnfinishedBatches() {
         return Math.max(lock.leaf().height(), Math.max(committedHeight, inheritedHeight)) > certifiedHeight();

@@ -40,7 +40,8 @@ final class Patience {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
         // Capped, so that one outage does not make the replica patient for long after it.
-        long took = Math.min(context.since(Math.max(waitingSince, partition.timers.viewEnteredAt)), micros);
+        long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
+        long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
     }
 

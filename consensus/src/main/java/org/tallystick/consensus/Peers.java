@@ -15,7 +15,7 @@ final class Peers {
     private final List<Peer> others;
     private Standing standing = Standing.CATCHING_UP;
     private long startedAt = Context.NEVER;
-    private long currentSince = Context.NEVER;
+
     private boolean isSelfFit;
 
     Peers(Context context, Patience patience) {
@@ -35,10 +35,6 @@ final class Peers {
 
     Standing standing() {
         return standing;
-    }
-
-    long currentSince() {
-        return currentSince;
     }
 
     void onHeard(Peer peer) {
@@ -71,7 +67,7 @@ final class Peers {
         if (member == context.self()) {
             return isSelfFit;
         }
-        return context.since(Math.max(get(member).saidFitAt, currentSince)) <= patience.silenceMicros();
+        return context.since(Math.max(get(member).saidFitAt, context.currentSince)) <= patience.silenceMicros();
     }
 
     boolean hasServedProbation(int member) {
@@ -95,7 +91,7 @@ final class Peers {
         isSelfFit = next == Standing.CURRENT && remembersItsVotes;
         if (next != standing) {
             standing = next;
-            currentSince = next == Standing.CURRENT ? context.now : currentSince;
+            context.currentSince = next == Standing.CURRENT ? context.now : context.currentSince;
             context.effects.standingChanged(next);
         }
     }
@@ -113,7 +109,7 @@ final class Peers {
         if (caughtUpWith >= context.seat.quorum()) {
             return Standing.CURRENT;
         }
-        boolean isStarting = currentSince == Context.NEVER
+        boolean isStarting = context.currentSince == Context.NEVER
                 && context.since(startedAt) < STARTUP_SILENCES * context.tuning.silenceMicros();
         return inTouch >= context.seat.quorum() || isStarting ? Standing.CATCHING_UP : Standing.CUT_OFF;
     }

@@ -205,7 +205,11 @@ public final class Replica {
         if (isHeartbeatDue) {
             catchUp.step();
         }
+        boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
         peers.updateStanding(amnesia.remembersItsVotes());
+        if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
+            partitions.all().forEach(Partition::giveUpLostProposals);
+        }
         deadlines.tick();
         checkpoints.tick();
         viewStarts.tick();

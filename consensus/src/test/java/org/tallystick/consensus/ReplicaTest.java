@@ -67,6 +67,21 @@ class ReplicaTest {
     }
 
     @Test
+    void whatWasUnderWayWhenTheQuorumWasLostGoesThroughSoonAfterItIsBack() {
+        group.createPartitions(PARTITIONS.size());
+        publish(0);
+        List<MemoryGroup.Host> cutOff = group.hosts.subList(1, 4);
+        cutOff.forEach(host -> host.isUp = false);
+        group.submit(0, 0, 1, PARTITIONS, new byte[100]);
+        group.runFor(12 * SECOND);
+        cutOff.forEach(host -> host.isUp = true);
+
+        assertThat(group.runUntil(() -> PARTITIONS.stream()
+                        .allMatch(id -> group.hosts.getFirst().height(id) == 2)))
+                .isLessThan(SECOND);
+    }
+
+    @Test
     void aRepeatedSkippedOrFencedSequenceNumberIsNotLogged() {
         group.createPartitions(PARTITIONS.size());
         group.submit(0, 5, 0, List.of(1), new byte[1]);
