@@ -1,4 +1,4 @@
-# Eleven retention cycles at a steady rate: disk space and memory must level off.
+# Eleven retention cycles at a steady rate: disk space must level off.
 seed: 110
 seconds: 220
 warmup: 20
