@@ -9,7 +9,7 @@ up. So the checks read every statement and sync, and assume the worst of the lia
 batch that every later view must keep. In the table below, no bug had to fork a log to be caught.
 
 **Real signatures.** Fakes would be faster, but would need a switch in the product, and forgeries are among the lies. All
-nodes share one cache of checked signatures instead. 10,000 seeds took 286 s on ten threads of a busy machine.
+nodes share one cache of checked signatures instead. 10,000 seeds took 210 s on ten threads of a busy machine.
 
 **Each seed draws a few kinds of fault**, and half of the faults strike just after a burst of publishes.
 
@@ -22,9 +22,9 @@ passed on one commit and failed a dozen commits later, on a bug that had been th
 
 ## Results
 
-On commit 4a36047, `./tally simulate 1..10000` passed: 3,780 seeds of four members, 4,995 of seven and 1,225 of ten, and 43.7
-simulated hours. They held 1,483,291 acknowledgements, 79,711 view changes (15,015 with an inherited chain), 125,691 restarts,
-2,813 rejoins after amnesia, 114,418 checkpoints and 2,852 jumps to a trim point. Progress was owed, and made, in all of them.
+On commit 264d650, `./tally simulate 1..10000` passed: 3,780 seeds of four members, 4,995 of seven and 1,225 of ten, and 43.5
+simulated hours. They held 1,492,923 acknowledgements, 80,316 view changes (15,454 with an inherited chain), 123,333 restarts,
+2,718 rejoins after amnesia, 114,619 checkpoints and 2,781 jumps to a trim point. Progress was owed, and made, in all of them.
 
 ## Bugs that it found
 
@@ -57,37 +57,37 @@ No seed forked a log, lost an acknowledged message, or delivered a false one.
 ## Planted bugs
 
 `tools/planted-bugs` applies each to a temporary copy, runs seeds from 1 up, and then shows that the seed passes without the
-bug. The seeds are those of commit 4a36047, except for `log-start-unchecked`.
+bug. The seeds are those of commit 264d650, where all 24 took 255 s on ten threads.
 
 | Bug | What it is | First seed | Invariant |
 |---|---|---|---|
-| `answers-before-catching-up` | A node is current as soon as it hears from a quorum. | 3 | `P7_CATCH_UP_BEFORE_ANSWERING` |
-| `asks-by-turns` | A replica may switch between two planned views without a pause. This one was real. | 143 | `NO_STORM_OF_ASKS` |
+| `answers-before-catching-up` | A node is current as soon as it hears from a quorum. | 4 | `P7_CATCH_UP_BEFORE_ANSWERING` |
+| `asks-by-turns` | A replica may switch between two planned views without a pause. This one was real. | 13 | `NO_STORM_OF_ASKS` |
 | `attest-on-the-liars-word` | f attestations are enough to join in. | 6 | `ATTEST_FOLLOWS_A_QUORUM_OF_COMMITS` |
-| `checkpoint-date-unchecked` | A voter does not compare a checkpoint's date with its own clock. | 21 | `NO_FALSE_DATE` |
+| `checkpoint-date-unchecked` | A voter does not compare a checkpoint's date with its own clock. | 92 | `NO_FALSE_DATE` |
 | `checkpoint-unchecked` | A voter takes the leader's word for what a checkpoint holds. | 6 | `NOTHING_IS_DROPPED_EARLY` |
-| `commit-in-an-old-view` | A replica votes COMMIT in a view that it has left. | 7 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
-| `folder-not-synced` | The name of a new journal file is not synced. | 5 | `PROGRESS` |
-| `follower-ignores-a-lock` | Followers do not compare a new view with its reports. Only a lying leader can make use of that. | 249 | `LOCKS_SURVIVE_VIEW_CHANGES` |
-| `forgotten-prepare` | A replica restarts without its last PREPARE. | 459 | `NO_CONFLICTING_VOTES` |
-| `forgotten-sequence-table` | A replica restarts with no sequence numbers. | 2 | `P6_NO_FALSE_FAILURE` |
-| `forgotten-view` | A replica restarts in the view of its lock, not the one that it reported for. | 85 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
-| `inherited-batch-judged-again` | An inherited batch has to pass the checks for a new one. | 5 | `PROGRESS` |
-| `leader-ignores-a-lock` | A new leader builds on its own lock whatever the reports say, and nobody checks. | 3 | `LOCKS_SURVIVE_VIEW_CHANGES` |
-| `log-start-unchecked` | A replica takes a peer's word for the sequence numbers at a trim point. | 1617 | `CHECKPOINTS_ARE_TRUE` |
-| `no-checkpoint-goes-unpunished` | Nobody blames a leader that makes no checkpoints. | 20 | `EXPIRED_DATA_GOES` |
+| `commit-in-an-old-view` | A replica votes COMMIT in a view that it has left. | 13 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
+| `folder-not-synced` | The name of a new journal file is not synced. | 3 | `PROGRESS` |
+| `follower-ignores-a-lock` | Followers do not compare a new view with its reports. Only a lying leader can make use of that. | 107 | `LOCKS_SURVIVE_VIEW_CHANGES` |
+| `forgotten-prepare` | A replica restarts without its last PREPARE. | 202 | `NO_CONFLICTING_VOTES` |
+| `forgotten-sequence-table` | A replica restarts with no sequence numbers. | 2 | `P4_EXACTLY_ONCE` |
+| `forgotten-view` | A replica restarts in the view of its lock, not the one that it reported for. | 2 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
+| `inherited-batch-judged-again` | An inherited batch has to pass the checks for a new one. | 10 | `PROGRESS` |
+| `leader-ignores-a-lock` | A new leader builds on its own lock whatever the reports say, and nobody checks. | 4 | `LOCKS_SURVIVE_VIEW_CHANGES` |
+| `log-start-unchecked` | A replica takes a peer's word for the sequence numbers at a trim point. | 389 | `CHECKPOINTS_ARE_TRUE` |
+| `no-checkpoint-goes-unpunished` | Nobody blames a leader that makes no checkpoints. | 64 | `EXPIRED_DATA_GOES` |
 | `quorum-of-four` | Four of seven count as a quorum. | 1 | `P1_CERTIFIED_MEANS_DURABLE` |
-| `rollback-unnoticed` | A node takes no notice when a peer shows it a counter above its own. | 37 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
-| `sequences-lost-at-a-trim-point` | A replica that jumps to a trim point leaves the sequence numbers behind. | 120 | `PROGRESS` |
-| `short-new-lock` | A follower prepares any batch of an inherited chain, not only the last. | 353 | `LOCKS_SURVIVE_VIEW_CHANGES` |
+| `rollback-unnoticed` | A node takes no notice when a peer shows it a counter above its own. | 8 | `NO_VOTE_BELOW_A_REPORTED_VIEW` |
+| `sequences-lost-at-a-trim-point` | A replica that jumps to a trim point leaves the sequence numbers behind. | 868 | `PROGRESS` |
+| `short-new-lock` | A follower prepares any batch of an inherited chain, not only the last. | 143 | `LOCKS_SURVIVE_VIEW_CHANGES` |
 | `signer-counted-twice` | A certificate may name one member many times. | 2 | `P6_NO_FORGERY` |
-| `subscriber-skips-the-chain` | A subscriber checks that a range is certified, but not that it comes next. | 20 | `NO_CRASH` |
-| `unchecked-date` | A follower accepts any date in the future. | 41 | `NO_FALSE_DATE` |
-| `unchecked-slices` | A follower takes the slices of a batch that comes with no admissions. | 25 | `P6_NO_FORGERY` |
+| `subscriber-skips-the-chain` | A subscriber checks that a range is certified, but not that it comes next. | 6 | `NO_CRASH` |
+| `unchecked-date` | A follower accepts any date in the future. | 18 | `NO_FALSE_DATE` |
+| `unchecked-slices` | A follower takes the slices of a batch that comes with no admissions. | 5 | `P6_NO_FORGERY` |
 | `vote-before-sync` | The notary signs at once, and syncs the records only with the next flush. | 1 | `NO_STATEMENT_BEFORE_ITS_SYNC` |
 
 Two needed more work. `log-start-unchecked` got through 3,000 seeds until the checks looked at the sequence numbers that a
-member stores when it jumps. It is still the hardest to catch, as only 63 such lies were told in 10,000 seeds. Another bug, in
+member stores when it jumps. The chance for that lie is rare: it was told 75 times in 10,000 seeds. Another bug, in
 which a home node did not show a late slice to the other members, was not caught in the 227 seeds tried, and is not on the list.
 The likely reason is that a censored client changes its member and so spreads the slice by itself, well within the 120 s that
 progress may take. The simulator catches stalls, not slowness.
