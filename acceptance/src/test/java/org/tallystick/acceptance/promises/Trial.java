@@ -48,7 +48,8 @@ import org.tallystick.transport.config.RosterFile;
 
 /** A fresh exchange of real processes, its clients, and the record of what they sent and got back. */
 final class Trial implements AutoCloseable {
-    private static final List<String> NODE_OPTIONS = List.of("-Xmx768m", "-XX:TieredStopAtLevel=1");
+    private static final List<String> NODE_OPTIONS =
+            List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
 
     final FaultyExchange exchange;
     final Recorder recorder;

@@ -16,6 +16,7 @@ import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.report.Formats;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.Launch;
 
 /** A whole run on this machine: starts each of the {@link Parts} in turn, and shows how they are getting on. */
 final class LocalRun {
@@ -165,10 +166,11 @@ final class LocalRun {
     private Workshop.Child startClients(String name, int peers, String... arguments) throws IOException {
         var options = new ArrayList<String>();
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
-        options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xmx" + heapMb + "m"));
+        // A client starts under load and minds pauses just as a node does.
+        options.addAll(Launch.defaultJvmOptions());
+        long firstMb = Math.min(2048, heapMb / 2);
+        options.addAll(List.of("-Xms" + firstMb + "m", "-Xmn" + firstMb / 3 + "m", "-Xmx" + heapMb + "m"));
         options.addAll(Machine.optionsForShareOf(Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / peers)));
-        // As for the nodes: a process that starts under load needs its code compiled soon.
-        options.addAll(List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=6"));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
         started.add(workshop.start(name, options, jars, arguments));

@@ -19,6 +19,9 @@ import org.tallystick.node.NodeMain;
  * @param jvmOptions they follow the defaults, and so override them
  */
 public record Launch(String mainClass, String classpath, List<String> jvmOptions, List<String> arguments) {
+    /** The default options start with more heap than a small machine can give each of its nodes. */
+    private static final int ROOMY_HEAP_MIB = 1536;
+
     public Launch {
         jvmOptions = List.copyOf(jvmOptions);
         arguments = List.copyOf(arguments);
@@ -56,7 +59,11 @@ public record Launch(String mainClass, String classpath, List<String> jvmOptions
         defaultJvmOptions().stream()
                 .filter(option -> !(choosesCollector && choosesCollector(option)))
                 .forEach(command::add);
-        command.add("-Xmx" + heapMib(nodesOnMachine) + "m");
+        long heapMib = heapMib(nodesOnMachine);
+        command.add("-Xmx" + heapMib + "m");
+        if (heapMib < ROOMY_HEAP_MIB) {
+            command.addAll(List.of("-Xms256m", "-Xmn128m"));
+        }
         // Each would also size its compilers, collector and pools for all the cores.
         int cores = Runtime.getRuntime().availableProcessors();
         command.add("-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, 2 * cores / nodesOnMachine)));
