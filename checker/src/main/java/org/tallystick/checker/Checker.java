@@ -17,7 +17,7 @@ import org.tallystick.checker.receipt.ReceiptVerifier;
  * messages in those shards, and not with the number of readers or the size of the whole run.
  */
 public final class Checker {
-    private static final int MAX_THREADS = 4;
+    private static final int MAX_THREADS = 16;
 
     private Checker() {}
 

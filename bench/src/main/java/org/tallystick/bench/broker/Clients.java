@@ -21,8 +21,12 @@ public interface Clients extends AutoCloseable {
     /** Creates all topics of the options, and waits until they can be used. */
     void createTopics() throws IOException, InterruptedException;
 
-    /** Completes once the publisher is connected and has nothing left to look up. */
-    CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic);
+    /**
+     * Completes once the publisher is connected and has nothing left to look up.
+     *
+     * @param partitionBytesPerSecond the most that it will send to one partition, for a library that must be tuned to that
+     */
+    CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond);
 
     /** Completes once the subscriber is connected. It reads partitions {@code from} to {@code to - 1} from offset 0. */
     CompletableFuture<Subscriber> subscriber(Identity identity, int from, int to, Subscriber.Listener listener);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongBinaryOperator;
 import org.tallystick.bench.workload.FaultSpec;
 
 /** The node processes that run on this machine. Thread-safe: faults and samples come from different threads. */
@@ -42,5 +43,16 @@ public interface Nodes extends AutoCloseable {
     @Override
     void close();
 
-    record Counters(long bytesSent, long leaderChanges) {}
+    record Counters(long bytesSent, long leaderChanges, long signatureChecks, long signings) {
+        public static final Counters NONE = new Counters(0, 0, 0, 0);
+
+        /** Applies the operation to each counter of this and the other. */
+        public Counters combine(Counters other, LongBinaryOperator operation) {
+            return new Counters(
+                    operation.applyAsLong(bytesSent, other.bytesSent),
+                    operation.applyAsLong(leaderChanges, other.leaderChanges),
+                    operation.applyAsLong(signatureChecks, other.signatureChecks),
+                    operation.applyAsLong(signings, other.signings));
+        }
+    }
 }

@@ -8,6 +8,7 @@ import org.tallystick.bench.workload.FaultSpec;
  * What was measured on one machine that runs nodes.
  *
  * @param machineBusy by second, the share of the whole machine's processors that was in use
+ * @param leaders by partition, who led it at the end, or -1; empty unless the workload has distances
  * @param problem why the run cannot be trusted or ended early, if so
  */
 public record HostResult(
@@ -15,6 +16,7 @@ public record HostResult(
         List<Double> machineBusy,
         List<MemberSeries> members,
         List<FaultRecord> faults,
+        int[] leaders,
         @Nullable String problem) {
 
     /** What each machine that applied the fault says about it. */
@@ -27,8 +29,15 @@ public record HostResult(
 
     public record MemberSeries(int member, double peakRssMb, List<Second> seconds) {}
 
-    /** CPU time, bytes and leader changes are those of this second; memory and disk space are those at its end. */
-    public record Second(double cpuSeconds, double rssMb, double diskMb, long bytesSent, long leaderChanges) {}
+    /** CPU time and the counts are those of this second; memory and disk space are those at its end. */
+    public record Second(
+            double cpuSeconds,
+            double rssMb,
+            double diskMb,
+            long bytesSent,
+            long leaderChanges,
+            long signatureChecks,
+            long signings) {}
 
     /**
      * A fault that was applied.

@@ -8,6 +8,7 @@ import org.tallystick.bench.workload.WorkloadParser;
  * All that was asked of a run.
  *
  * @param yaml the text of the workload file
+ * @param returningProcesses how many of the load processes, the last ones, hold the subscribers that go away and return
  * @param hosts where each member runs, or empty if everything runs on one machine
  */
 public record Plan(
@@ -18,6 +19,7 @@ public record Plan(
         String target,
         boolean shareVerification,
         int loadProcesses,
+        int returningProcesses,
         List<String> hosts,
         List<Integer> readBackFrom) {
 

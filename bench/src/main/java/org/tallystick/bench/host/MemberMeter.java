@@ -19,7 +19,7 @@ final class MemberMeter {
     private long pid = -1;
     private double cpuSeconds;
     private double peakRssMb;
-    private Nodes.Counters counters = new Nodes.Counters(0, 0);
+    private Nodes.Counters counters = Nodes.Counters.NONE;
 
     MemberMeter(Nodes nodes, int member) {
         this.nodes = nodes;
@@ -54,12 +54,9 @@ final class MemberMeter {
         }
         Nodes.Counters before = counters;
         counters = nodes.counters(member);
+        Nodes.Counters rise = counters.combine(before, Math::subtractExact);
         return new HostResult.Second(
-                cpu,
-                rss,
-                diskMb,
-                counters.bytesSent() - before.bytesSent(),
-                counters.leaderChanges() - before.leaderChanges());
+                cpu, rss, diskMb, rise.bytesSent(), rise.leaderChanges(), rise.signatureChecks(), rise.signings());
     }
 
     HostResult.MemberSeries series() {

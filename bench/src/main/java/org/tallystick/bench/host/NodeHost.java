@@ -81,6 +81,7 @@ public final class NodeHost {
                         machineBusy,
                         meters.stream().map(MemberMeter::series).toList(),
                         faults,
+                        layout.workload().rttMs().isEmpty() ? new int[0] : nodes.leaders(layout.topics()),
                         problem));
     }
 

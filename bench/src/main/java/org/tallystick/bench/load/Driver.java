@@ -1,13 +1,12 @@
 package org.tallystick.bench.load;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Latencies;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.schedule.Message;
@@ -21,11 +20,13 @@ final class Driver implements Runnable {
 
         long dueMicros;
 
+        @Nullable
+        Task nextInSlot;
+
         /** Does what is due without blocking, and returns when to run next, or {@link #DONE}. */
         abstract long run(long nowMicros);
     }
 
-    private static final long LONGEST_NAP_MICROS = 10_000;
     /** A rough price, in memory, of keeping track of one unanswered message. */
     private static final int OVERHEAD_BYTES = 400;
 
@@ -37,7 +38,7 @@ final class Driver implements Runnable {
 
     final boolean canResend;
 
-    private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(task -> task.dueMicros));
+    private final Wheel tasks = new Wheel();
     private final Queue<Task> arriving = new ConcurrentLinkedQueue<>();
     /** Tasks that are not done, and messages that are not answered. */
     private final AtomicLong unfinished = new AtomicLong();
@@ -76,19 +77,28 @@ final class Driver implements Runnable {
             for (Task task = arriving.poll(); task != null; task = arriving.poll()) {
                 tasks.add(task);
             }
-            Task first = tasks.peek();
-            if (first == null || first.dueMicros > now) {
-                long nap = first == null ? LONGEST_NAP_MICROS : Math.min(LONGEST_NAP_MICROS, first.dueMicros - now);
-                LockSupport.parkNanos(nap * 1000);
-                continue;
+            if (now < tasks.nextTickMicros()) {
+                LockSupport.parkNanos((tasks.nextTickMicros() - now) * 1000);
+            } else {
+                tick();
             }
-            tasks.remove();
-            first.dueMicros = first.run(now);
-            if (first.dueMicros == Task.DONE) {
+        }
+    }
+
+    private void tick() {
+        Task task = tasks.advance();
+        while (task != null) {
+            Task following = task.nextInSlot;
+            long now = clock.micros();
+            if (task.dueMicros <= now) {
+                task.dueMicros = task.run(now);
+            }
+            if (task.dueMicros == Task.DONE) {
                 unfinished.decrementAndGet();
             } else {
-                tasks.add(first);
+                tasks.add(task);
             }
+            task = following;
         }
     }
 

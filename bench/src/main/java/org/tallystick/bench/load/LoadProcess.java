@@ -26,6 +26,7 @@ import org.tallystick.bench.folder.RunFolder;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.StreamPlan;
+import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.SubscriberGroup;
 
 /** Connects its share of the clients, waits for the start, runs them to the end, and writes its results. */
@@ -35,7 +36,7 @@ public final class LoadProcess {
     private static final int CONNECTING_AT_ONCE = 64;
     private static final Duration CONNECT_PATIENCE = Duration.ofMinutes(2);
     private static final int RECEIPTS_PER_RUN = 20_000;
-    private static final int MESSAGES_PER_DRIVER_SECOND = 25_000;
+    private static final int MESSAGES_PER_DRIVER_SECOND = 50_000;
     private static final long STATUS_MICROS = 250_000;
 
     private final RunFolder folder;
@@ -58,7 +59,7 @@ public final class LoadProcess {
                     "This run's load processes are numbered from 0 to %d.".formatted(plan.loadProcesses() - 1));
         }
         layout = new Layout(plan.workload());
-        share = Share.of(layout, process, plan.loadProcesses());
+        share = Share.of(layout, process, plan.loadProcesses(), plan.returningProcesses());
     }
 
     /** @param threads how many the clients share for their network work */
@@ -74,8 +75,11 @@ public final class LoadProcess {
                     each -> clients.subscriber(
                             each.identity(), each.from(), each.to(), new Reading(layout, each, seen, started)),
                     seen);
-            List<Publisher> publishers =
-                    connectAll(share.publishers(), each -> clients.publisher(each.identity(), each.topic()), seen);
+            List<Publisher> publishers = connectAll(
+                    share.publishers(),
+                    each -> clients.publisher(
+                            each.identity(), each.topic(), layout.busiestPartitionBytesPerSecond(each)),
+                    seen);
             // Connecting leaves much garbage, and much that will live long. Better to sort that out before the start.
             System.gc();
             writeStatus(share.size(), seen);
@@ -137,7 +141,9 @@ public final class LoadProcess {
         }
         // A thread of their own, so that a thousand subscribers returning at once do not make publishers late.
         var attendant = new Driver(layout.workload(), clock, seen, receiptInterval, false, 0);
-        drivers.add(attendant);
+        if (!share.subscribers().stream().allMatch(SubscriberPlan::isLive)) {
+            drivers.add(attendant);
+        }
         for (int i = 0; i < subscribers.size(); i++) {
             SubscriberGroup group = share.subscribers().get(i).group();
             if (!group.isLive()) {

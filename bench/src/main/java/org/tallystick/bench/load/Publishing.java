@@ -11,9 +11,9 @@ import org.tallystick.bench.workload.Workload;
 /** One publisher working through its schedule. Messages go to the library in order, so a refused one holds up the rest. */
 final class Publishing extends Driver.Task {
     /** A publisher with a backlog lets the others have their turn after this many messages. */
-    private static final int MESSAGES_PER_TURN = 256;
+    private static final int MESSAGES_PER_TURN = 1024;
 
-    private static final long FIRST_RETRY_MICROS = 500;
+    private static final long FIRST_RETRY_MICROS = Wheel.TICK_MICROS;
     private static final long LONGEST_RETRY_MICROS = 32_000;
 
     final Driver driver;

@@ -1,12 +1,18 @@
 package org.tallystick.bench.load;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.bench.broker.Target;
 import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.machine.Tasks;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.checker.history.Recorder;
 
@@ -14,8 +20,29 @@ import org.tallystick.checker.history.Recorder;
 public final class ReadBack {
     private ReadBack() {}
 
-    /** Returns false if the member did not serve all that clients saw, which the checker will count as a loss. */
-    public static boolean run(RunFolder folder, Target target, int member, int threads)
+    /**
+     * Reads from all these members at once, each through clients of its own.
+     *
+     * @return those that did not serve all that clients saw, which the checker will count as a loss
+     */
+    public static List<Integer> fromEach(RunFolder folder, Target target, List<Integer> members, int threads)
+            throws IOException, InterruptedException {
+        try (ExecutorService readers = Executors.newCachedThreadPool()) {
+            List<Future<Boolean>> readings = members.stream()
+                    .map(member ->
+                            readers.submit(() -> run(folder, target, member, Math.ceilDiv(threads, members.size()))))
+                    .toList();
+            var incomplete = new ArrayList<Integer>();
+            for (int i = 0; i < members.size(); i++) {
+                if (!Tasks.result(readings.get(i))) {
+                    incomplete.add(members.get(i));
+                }
+            }
+            return incomplete;
+        }
+    }
+
+    private static boolean run(RunFolder folder, Target target, int member, int threads)
             throws IOException, InterruptedException {
         var layout = new Layout(folder.plan().workload());
         var ends = new long[layout.partitionCount()];

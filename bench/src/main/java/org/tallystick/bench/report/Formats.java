@@ -16,7 +16,10 @@ public final class Formats {
     }
 
     /** Three significant digits. */
-    static String number(double value) {
+    public static String number(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "-" : "infinite";
+        }
         return Math.abs(value) >= 100
                 ? count(Math.round(value))
                 : new BigDecimal(value)
@@ -25,7 +28,7 @@ public final class Formats {
                         .toPlainString();
     }
 
-    static String millis(double millis) {
+    public static String millis(double millis) {
         if (!Double.isFinite(millis)) {
             return Double.isNaN(millis) ? "-" : "infinite";
         }

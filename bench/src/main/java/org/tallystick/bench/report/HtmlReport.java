@@ -61,6 +61,8 @@ public final class HtmlReport {
         tile(number(summary.diskPeakMb()) + " MB", "disk, worst member");
         tile(count(summary.leaderChanges()), "leader changes");
         page.append("</div>\n");
+        TextSummary.findings(report)
+                .forEach((label, text) -> page.append(tag("p", tag("b", label + ": ") + escape(text))));
     }
 
     private static String style() throws IOException {

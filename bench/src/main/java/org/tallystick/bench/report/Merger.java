@@ -3,7 +3,6 @@ package org.tallystick.bench.report;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.Json;
@@ -37,6 +37,7 @@ public final class Merger {
     private final List<HostResult> hosts;
     private final List<StreamFigures> streams;
     private final List<FaultFigures> faults;
+    private final @Nullable FloorFigures floor;
     /** By stream, the figures that its messages count towards. */
     private final List<List<Traffic>> listeners;
 
@@ -50,33 +51,45 @@ public final class Merger {
                 .map(stream -> new StreamFigures(layout, stream))
                 .toList();
         faults = layout.workload().faults().stream().map(this::figuresOf).toList();
+        floor = layout.workload().rttMs().isEmpty()
+                ? null
+                : new FloorFigures(
+                        layout,
+                        mostNamed(hosts.stream().map(HostResult::leaders).toList()));
         listeners = streams.stream()
                 .map(stream -> Stream.<Traffic>concat(Stream.of(stream), faults.stream())
                         .toList())
                 .toList();
     }
 
-    public static Report merge(RunFolder folder, Verdict verdict) throws IOException {
+    /** Does the long part of the work, which needs no verdict. */
+    public static Merger of(RunFolder folder) throws IOException {
         var merger = new Merger(folder);
         merger.replayOffers();
         merger.replayAnswers();
-        return merger.report(verdict);
+        return merger;
     }
 
     private FaultFigures figuresOf(FaultSpec fault) {
         List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
-        var leaders = new int[layout.partitionCount()];
-        Arrays.setAll(leaders, partition -> mostNamed(records, partition));
+        int[] leaders =
+                mostNamed(records.stream().map(HostResult.FaultRecord::leaders).toList());
         long fired = records.stream().mapToLong(HostResult.FaultRecord::fired).sum();
         return new FaultFigures(layout, fault, fired, leaders);
     }
 
     /** Machines may disagree about a leader that is just changing. */
-    private static int mostNamed(List<HostResult.FaultRecord> records, int partition) {
+    private int[] mostNamed(List<int[]> opinions) {
+        return IntStream.range(0, layout.partitionCount())
+                .map(partition -> mostNamed(opinions, partition))
+                .toArray();
+    }
+
+    private static int mostNamed(List<int[]> opinions, int partition) {
         var votes = new int[Workload.MEMBERS];
         int winner = -1;
-        for (HostResult.FaultRecord record : records) {
-            int leader = record.leaders()[partition];
+        for (int[] leaders : opinions) {
+            int leader = leaders[partition];
             if (leader >= 0) {
                 votes[leader]++;
                 winner = winner < 0 || votes[leader] > votes[winner] ? leader : winner;
@@ -96,6 +109,9 @@ public final class Merger {
             for (Message next = schedule.next(); next != null && next.intendedMicros() < cut; next = schedule.next()) {
                 for (Traffic traffic : listeners.get(publisher.stream().index())) {
                     traffic.offered(publisher, next.partition(), next.intendedMicros());
+                }
+                if (floor != null) {
+                    floor.offered(publisher, next.partition(), next.intendedMicros());
                 }
             }
         }
@@ -127,7 +143,7 @@ public final class Merger {
         }
     }
 
-    private Report report(Verdict verdict) throws IOException {
+    public Report report(Verdict verdict) throws IOException {
         long endMicros = loads.stream().mapToLong(LoadResult::endMicros).max().orElseThrow();
         var byName = new LinkedHashMap<String, Report.StreamReport>();
         for (StreamPlan stream : layout.streams()) {
@@ -141,9 +157,12 @@ public final class Merger {
                 hosts.stream().flatMap(host -> host.members().stream()).toList();
         Report.Totals totals = StreamFigures.totals(streams, verdict.violationCount());
         Report.Generator generator = GeneratorFigures.of(plan, loads, hosts, totals.deliveryP99Ms());
+        Report.Summary summary = summary(totals, members, generator);
         return new Report(
                 run(endMicros),
-                summary(totals, members, generator),
+                summary,
+                costs(summary, members),
+                floor == null ? null : floor.report(totals.deliveryP99Ms()),
                 problems(members),
                 byName,
                 faults.stream().map(FaultFigures::report).toList(),
@@ -152,6 +171,7 @@ public final class Merger {
                         .mapToDouble(Report.ReturningGroup::catchUpSeconds)
                         .max()
                         .orElse(0),
+                Disturbances.of(layout.workload(), byName.values(), members),
                 generator,
                 verdict,
                 members,
@@ -184,9 +204,7 @@ public final class Merger {
             Report.Totals totals, List<HostResult.MemberSeries> members, Report.Generator generator) {
         return new Report.Summary(
                 totals,
-                members.stream()
-                        .mapToDouble(member -> afterWarmup(member.seconds(), HostResult.Second::cpuSeconds))
-                        .sum(),
+                allAfterWarmup(members, HostResult.Second::cpuSeconds),
                 afterWarmup(generator.seconds(), Report.GeneratorSecond::cpuSeconds),
                 members.stream()
                         .mapToDouble(HostResult.MemberSeries::peakRssMb)
@@ -204,6 +222,28 @@ public final class Merger {
                                 .sum())
                         .max()
                         .orElse(0));
+    }
+
+    private Report.Costs costs(Report.Summary summary, List<HostResult.MemberSeries> members) {
+        long messages = streams.stream()
+                .mapToLong(StreamFigures::acknowledgedAfterWarmup)
+                .sum();
+        double checks = allAfterWarmup(members, HostResult.Second::signatureChecks);
+        double signings = allAfterWarmup(members, HostResult.Second::signings);
+        return new Report.Costs(
+                messages,
+                messages / summary.brokerCpuSeconds(),
+                1e6 * summary.clientCpuSeconds() / messages,
+                Math.round(checks),
+                checks / messages,
+                Math.round(signings),
+                signings / messages);
+    }
+
+    private double allAfterWarmup(List<HostResult.MemberSeries> members, ToDoubleFunction<HostResult.Second> amount) {
+        return members.stream()
+                .mapToDouble(member -> afterWarmup(member.seconds(), amount))
+                .sum();
     }
 
     private <T> double afterWarmup(List<T> seconds, ToDoubleFunction<T> amount) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.Latencies;
 import org.tallystick.bench.folder.LoadResult;
@@ -13,15 +14,20 @@ import org.tallystick.checker.Verdict;
  * The contents of {@code report.json}, which {@code docs/benchmarks.md} describes. A latency is infinite if too many
  * messages never arrived, and NaN if there were none to measure.
  *
+ * @param floor null unless the workload has distances
+ * @param duringCatchUp null unless subscribers return
  * @param problems why the run ended early or cannot be trusted
  */
 public record Report(
         Run run,
         Summary summary,
+        Costs costs,
+        @Nullable Floor floor,
         List<String> problems,
         Map<String, StreamReport> streams,
         List<FaultReport> faults,
         double catchUpSeconds,
+        @Nullable Disturbance duringCatchUp,
         Generator generator,
         Verdict checker,
         List<HostResult.MemberSeries> members,
@@ -67,6 +73,37 @@ public record Report(
             double brokerPeakRssMb,
             double diskPeakMb,
             long leaderChanges) {}
+
+    /**
+     * From the end of the warm-up, for all seven brokers together.
+     *
+     * @param messages those that were intended in that time, and acknowledged
+     */
+    public record Costs(
+            long messages,
+            double messagesPerBrokerCpuSecond,
+            double clientCpuMicrosPerMessage,
+            long signatureChecks,
+            double signatureChecksPerMessage,
+            long signings,
+            double signingsPerMessage) {}
+
+    /** The delivery latency that distance alone would give the same traffic. */
+    public record Floor(
+            @JsonProperty("p50_ms") double p50Ms,
+            @JsonProperty("p99_ms") double p99Ms,
+            @JsonProperty("p99_ratio") double p99Ratio) {}
+
+    /**
+     * What live traffic and the brokers felt of the returning subscribers.
+     *
+     * @param memoryRatio for the member that grew the most, its largest size since the return over its largest before
+     */
+    public record Disturbance(
+            int returnedAt,
+            @JsonProperty("live_before_p99_ms") double liveBeforeP99Ms,
+            @JsonProperty("live_worst_p99_ms") double liveWorstP99Ms,
+            double memoryRatio) {}
 
     /** @param histogram the finite samples in microseconds, in HdrHistogram's compressed form and Base64 */
     public record Distribution(

@@ -90,6 +90,10 @@ final class StreamFigures implements Traffic {
         byClock[(int) Math.min(micros / 1_000_000, byClock.length - 1)]++;
     }
 
+    long acknowledgedAfterWarmup() {
+        return series.total().ack.finiteCount();
+    }
+
     /** Infinite if a message is missing, and NaN if the partition had none. */
     double worstDeliveryMs(int partition) {
         int index = partition - stream.firstPartition();

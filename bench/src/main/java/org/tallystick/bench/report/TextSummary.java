@@ -5,7 +5,9 @@ import static org.tallystick.bench.report.Formats.millis;
 import static org.tallystick.bench.report.Formats.number;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The few lines that end a run in the terminal. */
 public final class TextSummary {
@@ -42,14 +44,52 @@ public final class TextSummary {
                 .formatted(
                         number(summary.clientCpuSeconds()),
                         millis(report.generator().lateP99Ms())));
+        findings(report).forEach((label, text) -> lines.add("  %-11s %s".formatted(label, text)));
         report.faults().forEach(fault -> lines.add(fault(fault)));
-        if (report.streams().values().stream()
-                .anyMatch(stream -> !stream.returning().isEmpty())) {
-            lines.add("  catch-up    " + millis(1000 * report.catchUpSeconds()));
-        }
+
         lines.add("  checker     " + report.checker().summary().replace("\n", "\n  "));
         warnings(report).forEach(warning -> lines.add("  WARNING     " + warning));
         return String.join("\n", lines);
+    }
+
+    /** The figures that are worked out from others, in words, by their labels. */
+    static Map<String, String> findings(Report report) {
+        var findings = new LinkedHashMap<String, String>();
+        Report.Costs costs = report.costs();
+        findings.put(
+                "cost",
+                "%s messages per broker CPU-second; clients use %s us of CPU per message"
+                        .formatted(
+                                number(costs.messagesPerBrokerCpuSecond()), number(costs.clientCpuMicrosPerMessage())));
+        if (costs.signatureChecks() + costs.signings() > 0) {
+            findings.put(
+                    "signatures",
+                    "all brokers checked %s (%s per message) and made %s (%s per message)"
+                            .formatted(
+                                    count(costs.signatureChecks()),
+                                    number(costs.signatureChecksPerMessage()),
+                                    count(costs.signings()),
+                                    number(costs.signingsPerMessage())));
+        }
+        Report.Floor floor = report.floor();
+        if (floor != null) {
+            findings.put(
+                    "floor",
+                    "five one-way trips alone give p50 %s, p99 %s; the p99 was %s times that"
+                            .formatted(millis(floor.p50Ms()), millis(floor.p99Ms()), number(floor.p99Ratio())));
+        }
+        Report.Disturbance felt = report.duringCatchUp();
+        if (felt != null) {
+            findings.put(
+                    "catch-up",
+                    "%s; live p99 in the worst 5 s %s (before: %s); broker memory %s times what it was"
+                            .formatted(
+                                    millis(1000 * report.catchUpSeconds()),
+                                    millis(felt.liveWorstP99Ms()),
+                                    millis(felt.liveBeforeP99Ms()),
+                                    number(felt.memoryRatio())));
+        }
+        return findings;
     }
 
     static String setting(Report.Run run) {

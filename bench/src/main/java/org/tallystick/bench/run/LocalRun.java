@@ -20,8 +20,8 @@ import org.tallystick.node.local.Launch;
 
 /** A whole run on this machine: starts each of the {@link Parts} in turn, and shows how they are getting on. */
 final class LocalRun {
-    private static final long POLL_MILLIS = 200;
-    private static final long START_DELAY_MICROS = 2_000_000;
+    private static final long POLL_MILLIS = 100;
+    private static final long START_DELAY_MICROS = 1_200_000;
     /** How long nothing must have been awaited before the run ends ahead of its deadline. */
     private static final long SETTLE_MICROS = 1_000_000;
 
@@ -61,7 +61,7 @@ final class LocalRun {
             await("the members to start", () -> Files.exists(folder.nodesReadyFile()));
 
             progress.show("Creating topics");
-            Workshop.Child topics = startClients("topics", 1, "topics");
+            Workshop.Child topics = startClients("topics", 1, 1, "topics");
             await("the topics", () -> !topics.isAlive());
 
             runLoad();
@@ -92,8 +92,9 @@ final class LocalRun {
     private void runLoad() throws IOException, InterruptedException {
         var loads = new ArrayList<Workshop.Child>();
         int processes = plan.loadProcesses();
+        int cores = Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / processes);
         for (int i = 0; i < processes; i++) {
-            loads.add(startClients("load-" + i, processes, "load", "--process", "" + i));
+            loads.add(startClients("load-" + i, processes, cores, "load", "--process", "" + i));
         }
         var layout = new Layout(workload);
         int clients = layout.publishers().size() + layout.subscribers().size();
@@ -149,28 +150,25 @@ final class LocalRun {
     }
 
     private void readBack() throws IOException, InterruptedException {
-        List<Integer> honest = plan.readBackFrom();
-        var readers = new ArrayList<Workshop.Child>();
-        for (int member : honest) {
-            readers.add(startClients("read-back-" + member, honest.size(), "read-back", "--members", "" + member));
-        }
+        progress.show("Reading back");
+        Workshop.Child reader = startClients("read-back", 1, Machine.cores(), "read-back");
         // No limit here: a reader gives up by itself when its member stops making progress.
-        for (long done = 0; done < honest.size(); Thread.sleep(POLL_MILLIS)) {
-            done = readers.stream().filter(reader -> !reader.isAlive()).count();
-            progress.show("Reading back", done / (double) honest.size(), done + " of " + honest.size() + " members");
+        while (reader.isAlive()) {
+            Thread.sleep(POLL_MILLIS);
             requireHealthyParts();
         }
+        requireHealthyParts();
     }
 
     /** @param peers how many such processes run at once; together they may take half of the machine's memory */
-    private Workshop.Child startClients(String name, int peers, String... arguments) throws IOException {
+    private Workshop.Child startClients(String name, int peers, int cores, String... arguments) throws IOException {
         var options = new ArrayList<String>();
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         // A client starts under load and minds pauses just as a node does.
         options.addAll(Launch.defaultJvmOptions());
         long firstMb = Math.min(2048, heapMb / 2);
         options.addAll(List.of("-Xms" + firstMb + "m", "-Xmn" + firstMb / 3 + "m", "-Xmx" + heapMb + "m"));
-        options.addAll(Machine.optionsForShareOf(Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / peers)));
+        options.addAll(Machine.optionsForShareOf(cores));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
         started.add(workshop.start(name, options, jars, arguments));

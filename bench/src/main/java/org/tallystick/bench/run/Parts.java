@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.Target;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
@@ -16,6 +18,7 @@ import org.tallystick.bench.host.NodeHost;
 import org.tallystick.bench.load.LoadProcess;
 import org.tallystick.bench.load.ReadBack;
 import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.Tasks;
 import org.tallystick.bench.report.HtmlReport;
 import org.tallystick.bench.report.Judgement;
 import org.tallystick.bench.report.Merger;
@@ -23,7 +26,6 @@ import org.tallystick.bench.report.Report;
 import org.tallystick.bench.report.TextSummary;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.workload.Workload;
-import org.tallystick.checker.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -152,11 +154,10 @@ abstract class Parts {
             @Mixin Threads threads)
             throws IOException, InterruptedException {
         RunFolder folder = dir.folder();
-        for (int member : members == null ? folder.plan().readBackFrom() : members) {
-            if (!ReadBack.run(folder, Targets.of(folder), member, threads.count)) {
-                System.err.println(
-                        "Member " + member + " did not serve the whole log. The checker will say what is missing.");
-            }
+        List<Integer> from = members == null ? folder.plan().readBackFrom() : members;
+        for (int member : ReadBack.fromEach(folder, Targets.of(folder), from, threads.count)) {
+            System.err.println(
+                    "Member " + member + " did not serve the whole log. The checker will say what is missing.");
         }
     }
 
@@ -165,13 +166,15 @@ abstract class Parts {
             @Mixin Dir dir,
             @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where the report goes.")
                     Path out)
-            throws IOException {
+            throws IOException, InterruptedException {
         return report(dir.folder(), out);
     }
 
-    static int report(RunFolder folder, Path out) throws IOException {
-        Verdict verdict = Judgement.of(folder, Targets.of(folder));
-        Report report = Merger.merge(folder, verdict);
+    static int report(RunFolder folder, Path out) throws IOException, InterruptedException {
+        Target target = Targets.of(folder);
+        var verdict = new FutureTask<>(() -> Judgement.of(folder, target));
+        Thread.ofPlatform().daemon().name("judge").start(verdict);
+        Report report = Merger.of(folder).report(Tasks.result(verdict));
         Json.write(out.resolve("report.json"), report);
         Files.writeString(out.resolve("report.html"), HtmlReport.of(report));
         System.out.println(TextSummary.of(report));

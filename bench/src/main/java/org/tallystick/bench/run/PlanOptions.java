@@ -45,7 +45,10 @@ final class PlanOptions {
         Workload workload = written.withScales(
                 positive("--scale", scale, written.scale()),
                 positive("--client-scale", clientScale, written.clientScale()));
-        int needed = processesFor(new Layout(workload), Targets.named(target));
+        var layout = new Layout(workload);
+        int returning = processesFor(layout, Targets.named(target), false);
+        int needed = returning + Math.max(1, processesFor(layout, Targets.named(target), true));
+        int processes = (int) positive("--load-processes", loadProcesses, needed);
         return new Plan(
                 workloadFile.getFileName().toString().replaceFirst("\\.ya?ml$", ""),
                 yaml,
@@ -53,7 +56,8 @@ final class PlanOptions {
                 workload.clientScale(),
                 target,
                 shareVerification,
-                (int) positive("--load-processes", loadProcesses, needed),
+                processes,
+                Math.min(returning, processes - 1),
                 hosts,
                 Targets.named(target).membersToReadBack(workload));
     }
@@ -66,14 +70,19 @@ final class PlanOptions {
         return value;
     }
 
-    private static int processesFor(Layout layout, Target target) {
-        long clients = (long) layout.publishers().size() + layout.subscribers().size();
+    /** For the clients that are always there, or for the subscribers that go away and return. */
+    private static int processesFor(Layout layout, Target target, boolean live) {
+        long clients = (live ? layout.publishers().size() : 0)
+                + layout.subscribers().stream()
+                        .filter(each -> each.isLive() == live)
+                        .count();
         long forFiles =
                 Math.ceilDiv(clients * target.filesPerClient(), Math.max(100, Machine.openFileLimit() - SPARE_FILES));
         double events = layout.streams().stream()
-                .mapToDouble(stream -> stream.peakRate() * (1 + stream.copies()))
+                .mapToDouble(stream ->
+                        stream.peakRate() * (live ? 1 + stream.liveCopies() : stream.copies() - stream.liveCopies()))
                 .sum();
         long forRate = Math.min((long) Math.ceil(events / EVENTS_PER_PROCESS_SECOND), Machine.cores() / 4);
-        return Math.clamp(Math.max(forFiles, forRate), 1, (int) clients);
+        return (int) Math.min(Math.max(forFiles, forRate), clients);
     }
 }

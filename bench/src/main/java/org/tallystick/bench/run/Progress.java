@@ -9,6 +9,7 @@ final class Progress {
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final boolean isTerminal;
+    private final long startNanos = System.nanoTime();
     private String phase = "";
     private long printedNanos;
 
@@ -32,7 +33,8 @@ final class Progress {
             // Wrapping is turned off meanwhile, as a line that wrapped could not be overwritten.
             System.err.print("\r\033[?7l" + line + "\033[K\033[?7h");
         } else if (!newPhase.equals(phase) || System.nanoTime() - printedNanos > QUIET_NANOS) {
-            System.err.println(line);
+            System.err.printf(
+                    "%s (%d s in all)%n", line, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
             printedNanos = System.nanoTime();
         }
         phase = newPhase;

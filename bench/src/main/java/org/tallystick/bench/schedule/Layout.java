@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.Workload;
@@ -127,6 +128,16 @@ public final class Layout {
     /** The subscribers of a partition, one for each copy. */
     public List<SubscriberPlan> readersOf(int partition) {
         return Collections.unmodifiableList(readersOf.get(partition));
+    }
+
+    /** What a publisher sends to the busiest of its partitions, at the peak. */
+    public double busiestPartitionBytesPerSecond(PublisherPlan publisher) {
+        Weights weights = Objects.requireNonNull(partitionWeights.get(publisher.topic()));
+        double share = IntStream.range(0, publisher.topic().partitions())
+                .mapToDouble(weights::probability)
+                .max()
+                .orElseThrow();
+        return share * publisher.peakRate() * publisher.stream().spec().meanSizeBytes();
     }
 
     /** A fresh pass over one publisher's messages. */

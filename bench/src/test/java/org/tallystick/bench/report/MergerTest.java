@@ -57,7 +57,8 @@ class MergerTest {
     }
 
     private Report run(String stream, String more, Broker broker) throws IOException {
-        var plan = new Plan("<test>", Workloads.yaml(stream, more), 1, 1, "tallystick", false, 1, List.of(), List.of());
+        var plan =
+                new Plan("<test>", Workloads.yaml(stream, more), 1, 1, "tallystick", false, 1, 0, List.of(), List.of());
         var layout = new Layout(plan.workload());
         Json.write(folder.planFile(), plan);
         Json.write(folder.startFile(), new RunFolder.Start(0));
@@ -82,7 +83,7 @@ class MergerTest {
             }
         }
         writeMeasurements(layout, ends);
-        return Merger.merge(folder, verdict);
+        return Merger.of(folder).report(verdict);
     }
 
     /** Member m uses m cores, m GB and m MB of disk, and sees m leader changes a second. Partition p is led by p mod 7. */
@@ -110,9 +111,12 @@ class MergerTest {
                         List.of(),
                         Workload.ALL_MEMBERS.stream()
                                 .map(m -> new HostResult.MemberSeries(
-                                        m, 1024.0 * m, Collections.nCopies(105, new HostResult.Second(m, 1, m, 0, m))))
+                                        m,
+                                        1024.0 * m,
+                                        Collections.nCopies(105, new HostResult.Second(m, 1, m, 0, m, 10 * m, m))))
                                 .toList(),
                         List.of(new HostResult.FaultRecord(0, 9, 0, 0, leaders)),
+                        leaders,
                         null));
     }
 

@@ -31,7 +31,7 @@ final class Broker implements MemberProcess.Controls {
 
     Nodes.Counters counters() {
         BrokerCounters counters = BrokerCounters.read(countersFile);
-        return new Nodes.Counters(counters.bytesSent(), counters.leadershipsGained());
+        return new Nodes.Counters(counters.bytesSent(), counters.leadershipsGained(), 0, 0);
     }
 
     /** The exit status, if it has ever ended without being killed here. */

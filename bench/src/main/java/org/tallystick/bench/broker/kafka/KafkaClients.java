@@ -92,9 +92,11 @@ final class KafkaClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic) {
+    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         var publisher = new KafkaPublisher(
-                KafkaSettings.producer(cluster, identity, topic.partitions(), options.publisherBufferBytes()), topic);
+                KafkaSettings.producer(
+                        cluster, identity, topic.partitions(), partitionBytesPerSecond, options.publisherBufferBytes()),
+                topic);
         closers.add(publisher::close);
         return CompletableFuture.supplyAsync(publisher::awaitMetadata, Thread::startVirtualThread);
     }

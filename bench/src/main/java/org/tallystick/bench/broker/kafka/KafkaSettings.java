@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.Workload;
 
@@ -27,7 +28,14 @@ record KafkaSettings(Workload workload, boolean syncs) {
     }
 
     List<String> jvmOptions() {
-        return List.of("-Xms4g", "-Xmx4g", isWide() ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
+        return List.of(
+                "-Xms4g",
+                "-Xmx4g",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:-UsePerfData",
+                isWide() ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
     }
 
     Properties broker(KafkaCluster cluster, int member, Path data) {
@@ -74,13 +82,20 @@ record KafkaSettings(Workload workload, boolean syncs) {
             settings.put("broker.heartbeat.interval.ms", 500);
         }
         var properties = new Properties();
-        settings.forEach((name, value) -> properties.setProperty(name, value.toString()));
+        overridden(settings, "TALLY_KAFKA_BROKER")
+                .forEach((name, value) -> properties.setProperty(name, value.toString()));
         return properties;
     }
 
-    static Map<String, Object> producer(KafkaCluster cluster, Clients.Identity who, int partitions, int bufferBytes) {
+    static Map<String, Object> producer(
+            KafkaCluster cluster,
+            Clients.Identity who,
+            int partitions,
+            double partitionBytesPerSecond,
+            int bufferBytes) {
         Map<String, Object> settings = client(cluster, who);
-        int memory = Math.max(bufferBytes, MAX_BATCH_BYTES);
+        // A partition gets one batch in each round trip, so a batch must hold all that even a slow round trip brings.
+        int batchBytes = Math.clamp(Math.round(2 * partitionBytesPerSecond), 32 * KIB, MIB);
         settings.put("key.serializer", ByteArraySerializer.class);
         settings.put("value.serializer", ByteArraySerializer.class);
         settings.put("acks", "all");
@@ -88,14 +103,14 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("linger.ms", 5);
         settings.put("max.in.flight.requests.per.connection", 1);
         settings.put("max.request.size", MAX_BATCH_BYTES);
-        settings.put("buffer.memory", memory);
+        settings.put("batch.size", batchBytes);
         // Kafka sets a whole batch aside for a single message, so there must be room for several per partition.
-        settings.put("batch.size", Math.clamp(memory / (8L * partitions), 4 * KIB, 128 * KIB));
+        settings.put("buffer.memory", Math.max(bufferBytes, 4L * partitions * batchBytes));
         // The runner's rules: never block, and retry what was accepted until it is acknowledged.
         settings.put("max.block.ms", 0);
         settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
         settings.put("metadata.max.idle.ms", Integer.MAX_VALUE);
-        return settings;
+        return overridden(settings, "TALLY_KAFKA_PRODUCER");
     }
 
     static Map<String, Object> consumer(KafkaCluster cluster, Clients.Identity who) {
@@ -105,6 +120,19 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("enable.auto.commit", false);
         settings.put("auto.offset.reset", "none");
         settings.put("max.poll.records", 5_000);
+        settings.put("max.partition.fetch.bytes", 4 * MIB);
+        return overridden(settings, "TALLY_KAFKA_CONSUMER");
+    }
+
+    /** Lets anyone try to do better: the variable holds words of the form {@code name=value}. */
+    private static Map<String, Object> overridden(Map<String, Object> settings, String variable) {
+        for (String word : Machine.optionsFrom(variable)) {
+            int sign = word.indexOf('=');
+            if (sign < 1) {
+                throw new IllegalArgumentException(variable + " holds '" + word + "', which is not name=value.");
+            }
+            settings.put(word.substring(0, sign), word.substring(sign + 1));
+        }
         return settings;
     }
 

@@ -15,7 +15,7 @@ final class NodeCounters {
     private final Supplier<CompletableFuture<NodeStatus>> ask;
     private final Supplier<OptionalLong> pid;
     private OptionalLong answeredBy = OptionalLong.empty();
-    private Nodes.Counters earlierProcesses = new Nodes.Counters(0, 0);
+    private Nodes.Counters earlierProcesses = Nodes.Counters.NONE;
     private Nodes.Counters total = earlierProcesses;
 
     NodeCounters(Supplier<CompletableFuture<NodeStatus>> ask, Supplier<OptionalLong> pid) {
@@ -41,9 +41,12 @@ final class NodeCounters {
         }
         long bytesSent = status.counters().getOrDefault("peers.bytes-sent", 0L)
                 + status.counters().getOrDefault("clients.bytes-sent", 0L);
+        var ofThisProcess = new Nodes.Counters(
+                bytesSent,
+                status.leaderChanges(),
+                status.counters().getOrDefault("signatures.checked", 0L),
+                status.counters().getOrDefault("signatures.made", 0L));
         // Answers that waited for a frozen node may arrive in any order.
-        total = new Nodes.Counters(
-                Math.max(total.bytesSent(), earlierProcesses.bytesSent() + bytesSent),
-                Math.max(total.leaderChanges(), earlierProcesses.leaderChanges() + status.leaderChanges()));
+        total = earlierProcesses.combine(ofThisProcess, Long::sum).combine(total, Math::max);
     }
 }

@@ -76,7 +76,7 @@ final class TallystickClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic) {
+    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         TallyClient client = connect(identity, clientOptions);
         var publisher = new TallystickPublisher(
                 client.newPublisher(PublisherOptions.DEFAULT.withBufferBytes(options.publisherBufferBytes())), topic);
