@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,44 +17,95 @@ import org.jspecify.annotations.Nullable;
  * length field alone. All that it returns is copied, so the input may be reused afterwards.
  */
 public final class ByteReader {
-    private final ByteBuffer buffer;
+    private static final String ENDS_EARLY = "the input ends too early";
 
+    /** Makes a value of the bytes at a place. It must not keep the array. */
+    public interface Fixed<T> {
+        T at(byte[] bytes, int from);
+    }
+
+    private final byte[] bytes;
+    private final int start;
+    private final int end;
+    private int next;
+
+    /** A buffer without an array is copied whole, so give it no more than is to be read. */
     public ByteReader(ByteBuffer buffer) {
-        this.buffer = buffer.slice();
+        if (buffer.hasArray()) {
+            bytes = buffer.array();
+            start = buffer.arrayOffset() + buffer.position();
+        } else {
+            bytes = new byte[buffer.remaining()];
+            buffer.get(buffer.position(), bytes);
+            start = 0;
+        }
+        end = start + buffer.remaining();
+        next = start;
     }
 
     public ByteReader(byte[] bytes) {
-        this.buffer = ByteBuffer.wrap(bytes);
+        this(bytes, 0, bytes.length);
+    }
+
+    public ByteReader(byte[] bytes, int from, int length) {
+        Objects.checkFromIndexSize(from, length, bytes.length);
+        this.bytes = bytes;
+        start = from;
+        end = from + length;
+        next = from;
     }
 
     /** Reads one value that must fill the whole input. */
     public static <T> T decode(byte[] bytes, Function<ByteReader, T> read) {
-        return decode(ByteBuffer.wrap(bytes), read);
+        return new ByteReader(bytes).whole(read);
     }
 
-    public static <T> T decode(ByteBuffer bytes, Function<ByteReader, T> read) {
-        var in = new ByteReader(bytes);
-        T value = read.apply(in);
-        require(in.remaining() == 0, "bytes left over after the end");
+    public static <T> T decode(ByteBuffer buffer, Function<ByteReader, T> read) {
+        if (buffer.hasArray()) {
+            return new ByteReader(buffer).whole(read);
+        }
+        Scratch scratch = Scratch.ofThisThread();
+        byte[] copy = scratch.borrow(buffer.remaining());
+        try {
+            buffer.get(buffer.position(), copy, 0, buffer.remaining());
+            return new ByteReader(copy, 0, buffer.remaining()).whole(read);
+        } finally {
+            scratch.giveBack(copy);
+        }
+    }
+
+    private <T> T whole(Function<ByteReader, T> read) {
+        T value = read.apply(this);
+        require(next == end, "bytes left over after the end");
         return value;
     }
 
     public int u8() {
-        return holding(1).get() & 0xff;
+        return bytes[take(1)] & 0xff;
     }
 
     public int u16() {
-        return holding(2).getShort() & 0xffff;
+        return u16At(take(2));
     }
 
     /** The u16 that lies so many bytes ahead, without moving. */
     public int peekU16(int ahead) {
-        return holding(ahead + 2).getShort(buffer.position() + ahead) & 0xffff;
+        require(ahead + 2 <= end - next, ENDS_EARLY);
+        return u16At(next + ahead);
+    }
+
+    public long peekI64(int ahead) {
+        require(ahead + 8 <= end - next, ENDS_EARLY);
+        return BigEndian.getLong(bytes, next + ahead);
+    }
+
+    private int u16At(int at) {
+        return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
     }
 
     /** Reads four bytes whose top bit must be clear. */
     public int u32() {
-        int value = holding(4).getInt();
+        int value = BigEndian.getInt(bytes, take(4));
         require(value >= 0, "a 32-bit number is out of range");
         return value;
     }
@@ -66,7 +118,7 @@ public final class ByteReader {
     }
 
     public long i64() {
-        return holding(8).getLong();
+        return BigEndian.getLong(bytes, take(8));
     }
 
     public boolean bool() {
@@ -82,10 +134,25 @@ public final class ByteReader {
     }
 
     public byte[] raw(int length) {
-        holding(length);
-        byte[] bytes = new byte[length];
-        buffer.get(bytes);
-        return bytes;
+        int from = take(length);
+        return Arrays.copyOfRange(bytes, from, from + length);
+    }
+
+    public <T> T fixed(int length, Fixed<T> read) {
+        return read.at(bytes, take(length));
+    }
+
+    /** All that has been read since {@code position}. */
+    public byte[] copyFrom(int position) {
+        return Arrays.copyOfRange(bytes, start + position, next);
+    }
+
+    /** Moves past these bytes if they come next. */
+    public boolean skipIfNext(byte[] expected) {
+        boolean isNext = expected.length <= end - next
+                && Arrays.equals(bytes, next, next + expected.length, expected, 0, expected.length);
+        next += isNext ? expected.length : 0;
+        return isNext;
     }
 
     public byte[] bytes(int maxLength) {
@@ -97,9 +164,9 @@ public final class ByteReader {
     public String string(int maxBytes) {
         int length = u16();
         require(length <= maxBytes, "a text is too long");
-        byte[] bytes = raw(length);
-        String text = new String(bytes, StandardCharsets.UTF_8);
-        require(Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)), "a text is not UTF-8");
+        byte[] utf8 = raw(length);
+        String text = new String(utf8, StandardCharsets.UTF_8);
+        require(Arrays.equals(utf8, text.getBytes(StandardCharsets.UTF_8)), "a text is not UTF-8");
         return text;
     }
 
@@ -114,7 +181,10 @@ public final class ByteReader {
     }
 
     public <T> List<T> repeat(int count, Function<ByteReader, T> read) {
-        require(count <= remaining(), "the input ends too early");
+        require(count <= remaining(), ENDS_EARLY);
+        if (count <= 1) {
+            return count == 0 ? List.of() : List.of(read.apply(this));
+        }
         var items = new ArrayList<T>(Math.min(count, 1024));
         for (int i = 0; i < count; i++) {
             items.add(read.apply(this));
@@ -123,19 +193,22 @@ public final class ByteReader {
     }
 
     public void skip(int length) {
-        holding(length).position(buffer.position() + length);
+        take(length);
     }
 
     public int position() {
-        return buffer.position();
+        return next - start;
     }
 
     public int remaining() {
-        return buffer.remaining();
+        return end - next;
     }
 
-    private ByteBuffer holding(int bytes) {
-        require(bytes >= 0 && bytes <= buffer.remaining(), "the input ends too early");
-        return buffer;
+    /** Moves on, and returns where it was. */
+    private int take(int length) {
+        int from = next;
+        require(length >= 0 && length <= end - from, ENDS_EARLY);
+        next = from + length;
+        return from;
     }
 }

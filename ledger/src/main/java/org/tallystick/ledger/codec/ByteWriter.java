@@ -1,6 +1,5 @@
 package org.tallystick.ledger.codec;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -8,33 +7,42 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds big-endian byte strings in a buffer that grows as needed. */
 public final class ByteWriter {
-    private ByteBuffer buffer;
+    private byte[] buffer;
+    private int size;
 
     public ByteWriter() {
         this(256);
     }
 
     public ByteWriter(int expectedBytes) {
-        buffer = ByteBuffer.allocate(expectedBytes);
+        buffer = new byte[expectedBytes];
     }
 
     public ByteWriter u8(int value) {
-        room(1).put((byte) fitting(value, 0xff));
+        requireFit(value, 0xff);
+        int at = reserve(1);
+        buffer[at] = (byte) value;
         return this;
     }
 
     public ByteWriter u16(int value) {
-        room(2).putShort((short) fitting(value, 0xffff));
+        requireFit(value, 0xffff);
+        int at = reserve(2);
+        buffer[at] = (byte) (value >> 8);
+        buffer[at + 1] = (byte) value;
         return this;
     }
 
     public ByteWriter u32(int value) {
-        room(4).putInt(fitting(value, Integer.MAX_VALUE));
+        requireFit(value, Integer.MAX_VALUE);
+        int at = reserve(4);
+        BigEndian.putInt(buffer, at, value);
         return this;
     }
 
     public ByteWriter i64(long value) {
-        room(8).putLong(value);
+        int at = reserve(8);
+        BigEndian.putLong(buffer, at, value);
         return this;
     }
 
@@ -48,7 +56,8 @@ public final class ByteWriter {
     }
 
     public ByteWriter raw(byte[] bytes, int from, int length) {
-        room(length).put(bytes, from, length);
+        int at = reserve(length);
+        System.arraycopy(bytes, from, buffer, at, length);
         return this;
     }
 
@@ -82,35 +91,36 @@ public final class ByteWriter {
     }
 
     public int size() {
-        return buffer.position();
+        return size;
     }
 
     /** The buffer itself, to save a copy. Only its first {@link #size} bytes count. */
     public byte[] array() {
-        return buffer.array();
-    }
-
-    public byte[] toArray() {
-        return Arrays.copyOf(buffer.array(), size());
-    }
-
-    public ByteWriter clear() {
-        buffer.clear();
-        return this;
-    }
-
-    private ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            buffer = ByteBuffer.allocate(Math.max(2 * buffer.capacity(), size() + bytes))
-                    .put(buffer.flip());
-        }
         return buffer;
     }
 
-    private static int fitting(int value, int max) {
+    public byte[] toArray() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    public ByteWriter clear() {
+        size = 0;
+        return this;
+    }
+
+    /** Adds bytes for the caller to fill, and returns where they start. Ask for the {@link #array} only afterwards. */
+    public int reserve(int length) {
+        int at = size;
+        if (length > buffer.length - at) {
+            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, Math.addExact(at, length)));
+        }
+        size = at + length;
+        return at;
+    }
+
+    private static void requireFit(int value, int max) {
         if (value < 0 || value > max) {
             throw new IllegalArgumentException(value + " does not fit a field of at most " + max);
         }
-        return value;
     }
 }

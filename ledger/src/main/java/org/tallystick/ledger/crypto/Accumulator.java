@@ -1,6 +1,7 @@
 package org.tallystick.ledger.crypto;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,45 +17,70 @@ public final class Accumulator implements Encodable {
     /** The perfect subtree of 2^level leaves that starts at leaf {@code index * 2^level}. */
     public record Subtree(int level, long index, Digest root) {}
 
-    /** Largest first. */
-    private final List<Digest> peaks;
+    private static final int SPARE_BYTES = 4 * Digest.BYTES;
+
+    /** Largest first, end to end, so that growing makes no object that outlives a collection. */
+    private byte[] peaks;
 
     private long size;
 
     public Accumulator() {
-        this(0, List.of());
+        this(0, new byte[0]);
     }
 
-    private Accumulator(long size, List<Digest> peaks) {
+    private Accumulator(long size, byte[] peaks) {
         this.size = size;
-        this.peaks = new ArrayList<>(peaks);
+        this.peaks = peaks;
     }
 
     public Accumulator copy() {
-        return new Accumulator(size, peaks);
+        return new Accumulator(size, peaks.clone());
     }
 
     public long size() {
         return size;
     }
 
+    public void append(Digest leafHash) {
+        grow(leafHash, null);
+    }
+
     /** Adds a leaf's hash, and shows {@code completed} each subtree above it that this fills. */
     public void append(Digest leafHash, Consumer<Subtree> completed) {
-        Digest root = leafHash;
-        for (int level = 0; (size >>> level & 1) == 1; level++) {
-            root = MerkleTree.nodeHash(peaks.remove(peaks.size() - 1), root);
-            completed.accept(new Subtree(level + 1, size >>> (level + 1), root));
+        grow(leafHash, completed);
+    }
+
+    private void grow(Digest leafHash, @Nullable Consumer<Subtree> completed) {
+        int last = usedBytes();
+        if (last == peaks.length) {
+            peaks = Arrays.copyOf(peaks, last + SPARE_BYTES);
         }
-        peaks.add(root);
+        leafHash.copyTo(peaks, last);
+        for (int level = 0; (size >>> level & 1) == 1; level++) {
+            last -= Digest.BYTES;
+            Sha256.local().join(peaks, last, peaks, last + Digest.BYTES, peaks, last);
+            if (completed != null) {
+                completed.accept(new Subtree(level + 1, size >>> (level + 1), Digest.at(peaks, last)));
+            }
+        }
         size++;
     }
 
+    private int usedBytes() {
+        return Long.bitCount(size) * Digest.BYTES;
+    }
+
     public Digest root() {
-        Digest root = EMPTY_ROOT;
-        for (int i = peaks.size() - 1; i >= 0; i--) {
-            root = i == peaks.size() - 1 ? peaks.get(i) : MerkleTree.nodeHash(peaks.get(i), root);
+        if (size == 0) {
+            return EMPTY_ROOT;
         }
-        return root;
+        int last = usedBytes() - Digest.BYTES;
+        byte[] root = Arrays.copyOfRange(peaks, last, last + Digest.BYTES);
+        Sha256 sha = Sha256.local();
+        for (int at = last - Digest.BYTES; at >= 0; at -= Digest.BYTES) {
+            sha.join(peaks, at, root, 0, root, 0);
+        }
+        return Digest.at(root, 0);
     }
 
     /** All that later proofs can need of the leaves so far. */
@@ -62,7 +88,8 @@ public final class Accumulator implements Encodable {
         var subtrees = new ArrayList<Subtree>();
         for (int level = Long.SIZE - 2; level >= 0; level--) {
             if ((size >>> level & 1) == 1) {
-                subtrees.add(new Subtree(level, (size >>> level) - 1, peaks.get(subtrees.size())));
+                subtrees.add(
+                        new Subtree(level, (size >>> level) - 1, Digest.at(peaks, subtrees.size() * Digest.BYTES)));
             }
         }
         return subtrees;
@@ -70,22 +97,23 @@ public final class Accumulator implements Encodable {
 
     public static Accumulator read(ByteReader in) {
         long size = in.u64();
-        return new Accumulator(size, in.repeat(Long.bitCount(size), Digest::read));
+        return new Accumulator(size, in.raw(Long.bitCount(size) * Digest.BYTES));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(size);
-        peaks.forEach(out::put);
+        out.i64(size).raw(peaks, 0, usedBytes());
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Accumulator that && size == that.size && peaks.equals(that.peaks);
+        return other instanceof Accumulator that
+                && size == that.size
+                && Arrays.equals(peaks, 0, usedBytes(), that.peaks, 0, usedBytes());
     }
 
     @Override
     public int hashCode() {
-        return peaks.hashCode();
+        return Long.hashCode(size);
     }
 }

@@ -1,6 +1,8 @@
 package org.tallystick.ledger.crypto;
 
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -17,13 +19,40 @@ public record Digest(long a, long b, long c, long d) implements Encodable {
         return of(HexFormat.of().parseHex(hex));
     }
 
+    public static Digest at(byte[] bytes, int from) {
+        return new Digest(
+                BigEndian.getLong(bytes, from),
+                BigEndian.getLong(bytes, from + 8),
+                BigEndian.getLong(bytes, from + 16),
+                BigEndian.getLong(bytes, from + 24));
+    }
+
+    public void copyTo(byte[] bytes, int from) {
+        BigEndian.putLong(bytes, from, a);
+        BigEndian.putLong(bytes, from + 8, b);
+        BigEndian.putLong(bytes, from + 16, c);
+        BigEndian.putLong(bytes, from + 24, d);
+    }
+
     public static Digest read(ByteReader in) {
-        return new Digest(in.i64(), in.i64(), in.i64(), in.i64());
+        return in.fixed(BYTES, Digest::at);
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(a).i64(b).i64(c).i64(d);
+        int from = out.reserve(BYTES);
+        copyTo(out.array(), from);
+    }
+
+    // Written out, because a record's own are slow until the last compiler has reached every caller.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Digest that && a == that.a && b == that.b && c == that.c && d == that.d;
+    }
+
+    @Override
+    public int hashCode() {
+        return (int) d;
     }
 
     @Override

@@ -10,12 +10,10 @@ import org.tallystick.ledger.codec.MalformedException;
 /** An immutable byte string whose length its type fixes: a public key or a signature. */
 public abstract class FixedBytes implements Encodable {
     final byte[] bytes;
-    private final int hashCode;
 
     FixedBytes(byte[] bytes, int length) {
         MalformedException.require(bytes.length == length, "a key or signature has the wrong length");
         this.bytes = bytes.clone();
-        this.hashCode = Arrays.hashCode(bytes);
     }
 
     @Override
@@ -30,7 +28,7 @@ public abstract class FixedBytes implements Encodable {
 
     @Override
     public final int hashCode() {
-        return hashCode;
+        return Arrays.hashCode(bytes);
     }
 
     @Override

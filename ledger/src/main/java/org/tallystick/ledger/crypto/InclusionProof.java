@@ -46,7 +46,7 @@ public record InclusionProof(long index, long size, List<Digest> siblings) imple
     }
 
     public Digest rootFrom(Digest leafHash) {
-        return MerklePath.climb(leafHash, index, size, siblings);
+        return MerklePath.climb(leafHash, index, size, MerkleTree.packed(siblings, siblings.size()));
     }
 
     public static InclusionProof read(ByteReader in) {

@@ -1,28 +1,53 @@
 package org.tallystick.ledger.crypto;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.Encodable;
 
 /** An RFC 6962 tree with at least one leaf. A root does not fix the size, so sign or hash the size beside it. */
 public final class MerkleTree {
-    private final List<Digest[]> levels = new ArrayList<>();
+    private final int size;
+
+    /** Level after level, from the leaves to the root. One array costs the collector far less than many hashes. */
+    private final byte[] nodes;
 
     public MerkleTree(List<Digest> leafHashes) {
         if (leafHashes.isEmpty()) {
             throw new IllegalArgumentException("A tree needs a leaf");
         }
+        size = leafHashes.size();
+        nodes = packed(leafHashes, countNodes(size));
         // Pairing neighbours and promoting an odd last node gives the same tree as the RFC's recursive split.
-        Digest[] level = leafHashes.toArray(new Digest[0]);
-        levels.add(level);
-        while (level.length > 1) {
-            Digest[] above = new Digest[(level.length + 1) / 2];
-            for (int i = 0; i < above.length; i++) {
-                above[i] = 2 * i + 1 < level.length ? nodeHash(level[2 * i], level[2 * i + 1]) : level[2 * i];
+        Sha256 sha = Sha256.local();
+        int from = 0;
+        int to = size * Digest.BYTES;
+        for (int width = size; width > 1; width = (width + 1) / 2) {
+            for (int left = 0; left < width; left += 2, to += Digest.BYTES) {
+                int at = from + left * Digest.BYTES;
+                if (left + 1 < width) {
+                    sha.join(nodes, at, nodes, at + Digest.BYTES, nodes, to);
+                } else {
+                    System.arraycopy(nodes, at, nodes, to, Digest.BYTES);
+                }
             }
-            levels.add(above);
-            level = above;
+            from += width * Digest.BYTES;
         }
+    }
+
+    private static int countNodes(int leaves) {
+        int count = 1;
+        for (int width = leaves; width > 1; width = (width + 1) / 2) {
+            count += width;
+        }
+        return count;
+    }
+
+    /** The hashes end to end, in an array with room for {@code capacity} of them. */
+    static byte[] packed(List<Digest> hashes, int capacity) {
+        byte[] bytes = new byte[capacity * Digest.BYTES];
+        for (int i = 0; i < hashes.size(); i++) {
+            hashes.get(i).copyTo(bytes, i * Digest.BYTES);
+        }
+        return bytes;
     }
 
     public static Digest rootOf(List<Digest> leafHashes) {
@@ -37,23 +62,33 @@ public final class MerkleTree {
         return Sha256.hash(Sha256.Domain.TREE_NODE, out -> out.put(left).put(right));
     }
 
+    /** The path in a tree of one leaf. */
+    public static MerklePath lonePath() {
+        return MerklePath.ALONE;
+    }
+
     public int size() {
-        return levels.get(0).length;
+        return size;
     }
 
     public Digest root() {
-        return levels.get(levels.size() - 1)[0];
+        return Digest.at(nodes, nodes.length - Digest.BYTES);
     }
 
     public MerklePath path(int index) {
-        var siblings = new ArrayList<Digest>(levels.size());
-        int position = index;
-        for (Digest[] level : levels) {
-            if ((position ^ 1) < level.length) {
-                siblings.add(level[position ^ 1]);
-            }
-            position /= 2;
+        if (size == 1 && index == 0) {
+            return MerklePath.ALONE;
         }
-        return new MerklePath(index, size(), siblings);
+        byte[] siblings = new byte[MerklePath.length(index, size) * Digest.BYTES];
+        int level = 0;
+        int to = 0;
+        for (int position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
+            if ((position ^ 1) < width) {
+                System.arraycopy(nodes, (level + (position ^ 1)) * Digest.BYTES, siblings, to, Digest.BYTES);
+                to += Digest.BYTES;
+            }
+            level += width;
+        }
+        return new MerklePath(index, size, siblings);
     }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.ledger.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -25,7 +24,8 @@ public final class Sha256 {
 
     private final MessageDigest engine;
     private final ByteWriter scratch = new ByteWriter();
-    private final ByteBuffer result = ByteBuffer.allocate(Digest.BYTES);
+    private final byte[] pair = new byte[1 + 2 * Digest.BYTES];
+    private final byte[] result = new byte[Digest.BYTES];
 
     private Sha256() {
         try {
@@ -33,29 +33,43 @@ public final class Sha256 {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Every Java runtime has SHA-256", e);
         }
+        pair[0] = (byte) Domain.TREE_NODE.ordinal();
     }
 
     /** Hashes a small value. Its {@code write} must not itself hash anything, because the buffer is shared. */
     public static Digest hash(Domain domain, Encodable value) {
         Sha256 local = LOCAL.get();
-        ByteWriter out = local.scratch.clear().u8(domain.ordinal()).put(value);
-        local.engine.update(out.array(), 0, out.size());
-        return local.finish();
+        ByteWriter out = local.scratch.clear().u8(domain.ordinal());
+        value.write(out);
+        local.finish(out.array(), 0, out.size(), local.result, 0);
+        return Digest.at(local.result, 0);
     }
 
     public static Digest hash(Domain domain, byte[] bytes, int from, int length) {
         Sha256 local = LOCAL.get();
         local.engine.update((byte) domain.ordinal());
-        local.engine.update(bytes, from, length);
-        return local.finish();
+        local.finish(bytes, from, length, local.result, 0);
+        return Digest.at(local.result, 0);
     }
 
-    private Digest finish() {
+    /** This thread's own, for a run of {@link #join}s. */
+    static Sha256 local() {
+        return LOCAL.get();
+    }
+
+    /** Hashes two nodes of a tree into their parent, which may take the place of either. */
+    void join(byte[] left, int leftAt, byte[] right, int rightAt, byte[] parent, int parentAt) {
+        System.arraycopy(left, leftAt, pair, 1, Digest.BYTES);
+        System.arraycopy(right, rightAt, pair, 1 + Digest.BYTES, Digest.BYTES);
+        finish(pair, 0, pair.length, parent, parentAt);
+    }
+
+    private void finish(byte[] bytes, int from, int length, byte[] hash, int hashAt) {
+        engine.update(bytes, from, length);
         try {
-            engine.digest(result.array(), 0, Digest.BYTES);
+            engine.digest(hash, hashAt, Digest.BYTES);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
-        return new Digest(result.getLong(0), result.getLong(8), result.getLong(16), result.getLong(24));
     }
 }

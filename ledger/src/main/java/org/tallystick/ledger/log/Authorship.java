@@ -36,6 +36,12 @@ public record Authorship(MerklePath path, Signature signature) implements Encoda
         return new Authorship(MerklePath.read(in), Signature.read(in));
     }
 
+    /** Moves past one, making the same checks as {@link #read}. */
+    static void skip(ByteReader in) {
+        MerklePath.read(in);
+        in.skip(Signature.BYTES);
+    }
+
     @Override
     public void write(ByteWriter out) {
         out.put(path).put(signature);

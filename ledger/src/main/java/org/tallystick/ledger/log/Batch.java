@@ -17,32 +17,33 @@ import org.tallystick.ledger.crypto.MerkleTree;
 public final class Batch implements Encodable {
     private final BatchHeader header;
     private final List<Slice> slices;
+    /** Null for a checkpoint, and for a lone slice. */
     private final @Nullable MerkleTree tree;
+
     private final @Nullable Checkpoint checkpoint;
     private final ChainHead head;
     private final int sizeBytes;
 
     public Batch(BatchHeader header, List<Slice> slices) {
-        this(header, slices, treeOf(slices));
+        this(header, slices, Contents.of(slices));
     }
 
-    private Batch(BatchHeader header, List<Slice> slices, MerkleTree tree) {
+    private Batch(BatchHeader header, List<Slice> slices, Contents contents) {
         long bytes = BatchHeader.BYTES;
-        int records = 0;
-        for (Slice slice : slices) {
+        for (int i = 0; i < slices.size(); i++) {
+            Slice slice = slices.get(i);
             require(slice.header().partition() == header.partition(), "a batch holds another partition's slice");
             bytes += slice.sizeBytes();
-            records += slice.header().count();
         }
         require(bytes <= Limits.MAX_BATCH_BYTES, "a batch is too large");
         require(
                 header.sliceCount() == slices.size()
-                        && header.recordCount() == records
-                        && header.slicesRoot().equals(tree.root()),
+                        && header.recordCount() == contents.records()
+                        && header.slicesRoot().equals(contents.root()),
                 "a batch's contents do not match its header");
         this.header = header;
         this.slices = List.copyOf(slices);
-        this.tree = tree;
+        this.tree = contents.tree();
         this.head = ChainHead.at(header);
         this.sizeBytes = (int) bytes;
         this.checkpoint = null;
@@ -65,15 +66,19 @@ public final class Batch implements Encodable {
     /** Makes the batch that follows {@code parent}. Time and governance height are raised to the parent's if lower. */
     public static Batch after(
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, List<Slice> slices) {
-        MerkleTree tree = treeOf(slices);
-        int records = 0;
-        for (Slice slice : slices) {
-            records += slice.header().count();
-        }
+        var contents = Contents.of(slices);
         return new Batch(
-                headerAfter(parent, group, epoch, timeMillis, governanceHeight, records, slices.size(), tree.root()),
+                headerAfter(
+                        parent,
+                        group,
+                        epoch,
+                        timeMillis,
+                        governanceHeight,
+                        contents.records(),
+                        slices.size(),
+                        contents.root()),
                 slices,
-                tree);
+                contents);
     }
 
     public static Batch checkpointAfter(
@@ -110,15 +115,26 @@ public final class Batch implements Encodable {
         return MerkleTree.leafHash(out -> out.u32(recordsBefore).put(sliceDigest));
     }
 
-    private static MerkleTree treeOf(List<Slice> slices) {
-        require(!slices.isEmpty() && slices.size() <= Limits.MAX_BATCH_SLICES, "a batch has no slices or too many");
-        var leaves = new ArrayList<Digest>(slices.size());
-        int recordsBefore = 0;
-        for (Slice slice : slices) {
-            leaves.add(leafHash(recordsBefore, slice.digest()));
-            recordsBefore += slice.header().count();
+    /** What a header must say of its slices. */
+    private record Contents(
+            int records, Digest root, @Nullable MerkleTree tree) {
+        static Contents of(List<Slice> slices) {
+            require(!slices.isEmpty() && slices.size() <= Limits.MAX_BATCH_SLICES, "a batch has no slices or too many");
+            if (slices.size() == 1) {
+                return new Contents(
+                        slices.get(0).header().count(),
+                        leafHash(0, slices.get(0).digest()),
+                        null);
+            }
+            var leaves = new ArrayList<Digest>(slices.size());
+            int recordsBefore = 0;
+            for (Slice slice : slices) {
+                leaves.add(leafHash(recordsBefore, slice.digest()));
+                recordsBefore += slice.header().count();
+            }
+            var tree = new MerkleTree(leaves);
+            return new Contents(recordsBefore, tree.root(), tree);
         }
-        return new MerkleTree(leaves);
     }
 
     public BatchHeader header() {
@@ -130,7 +146,8 @@ public final class Batch implements Encodable {
     }
 
     public MerklePath pathOf(int sliceIndex) {
-        return Objects.requireNonNull(tree).path(sliceIndex);
+        Objects.checkIndex(sliceIndex, slices.size());
+        return tree == null ? MerkleTree.lonePath() : tree.path(sliceIndex);
     }
 
     /** Null for a batch of slices. */
@@ -171,8 +188,10 @@ public final class Batch implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
-        out.put(header);
-        slices.forEach(out::put);
+        header.write(out);
+        for (int i = 0; i < slices.size(); i++) {
+            slices.get(i).write(out);
+        }
         if (checkpoint != null) {
             out.put(checkpoint);
         }

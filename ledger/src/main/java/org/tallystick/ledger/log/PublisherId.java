@@ -19,6 +19,7 @@ public final class PublisherId implements Encodable {
     /** Shared without locks: entries are immutable, and a lost one is only made again. */
     private static final @Nullable PublisherId[] RECENT = new PublisherId[1 << 16];
 
+    private static final long MIXER = 0x9e3779b97f4a7c15L;
     private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 4;
 
     private final AppId app;
@@ -46,16 +47,17 @@ public final class PublisherId implements Encodable {
     }
 
     public static PublisherId read(ByteReader in) {
-        byte[] encoded = in.raw(BYTES_BESIDE_NAME + in.peekU16(1));
-        int slot = Arrays.hashCode(encoded) & (RECENT.length - 1);
+        // The last eight bytes are the end of a key, and the instance.
+        int length = BYTES_BESIDE_NAME + in.peekU16(1);
+        int slot = (int) (in.peekI64(length - Long.BYTES) * MIXER >>> 48);
         // Two places for each, or a few busy publishers would keep pushing each other out.
-        for (int place : new int[] {slot, slot ^ 1}) {
-            PublisherId recent = RECENT[place];
-            if (recent != null && Arrays.equals(recent.encoded, encoded)) {
+        for (int other = 0; other < 2; other++) {
+            PublisherId recent = RECENT[slot ^ other];
+            if (recent != null && in.skipIfNext(recent.encoded)) {
                 return recent;
             }
         }
-        PublisherId read = ByteReader.decode(encoded, all -> new PublisherId(AppId.read(all), all.u32()));
+        var read = new PublisherId(AppId.read(in), in.u32());
         RECENT[RECENT[slot] == null || RECENT[slot ^ 1] != null ? slot : slot ^ 1] = read;
         return read;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -21,7 +22,8 @@ public final class Records implements Encodable {
 
     private final byte[] body;
     private final int count;
-    /** Null where they would outweigh the records. Every allowance counts bytes as sent, so empty records must not swell. */
+    private final int sizeBytes;
+    /** Null for one record, and where they would outweigh the records. Every allowance counts bytes as sent, so empty records must not swell. */
     private final @Nullable List<Digest> hashes;
 
     private final Digest root;
@@ -29,10 +31,17 @@ public final class Records implements Encodable {
     private Records(byte[] body) {
         require(body.length > 0 && body.length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is empty or too large");
         this.body = body;
-        List<Digest> all = hashEach(body);
-        count = all.size();
-        hashes = count == 1 || count * KEPT_HASH_BYTES <= body.length ? all : null;
-        root = MerkleTree.rootOf(all);
+        sizeBytes = 4 + body.length;
+        if (body.length >= 4 && BigEndian.getInt(body, 0) == body.length - 4) {
+            count = 1;
+            hashes = null;
+            root = Sha256.hash(Sha256.Domain.TREE_LEAF, body, 4, body.length - 4);
+        } else {
+            List<Digest> all = hashEach(body);
+            count = all.size();
+            hashes = count * KEPT_HASH_BYTES <= body.length ? all : null;
+            root = MerkleTree.rootOf(all);
+        }
     }
 
     private static List<Digest> hashEach(byte[] body) {
@@ -48,9 +57,14 @@ public final class Records implements Encodable {
     }
 
     public static Records of(List<byte[]> records) {
-        var out = new ByteWriter(
-                records.stream().mapToInt(record -> 4 + record.length).sum());
-        records.forEach(out::bytes);
+        int bytes = 0;
+        for (byte[] record : records) {
+            bytes += 4 + record.length;
+        }
+        var out = new ByteWriter(bytes);
+        for (byte[] record : records) {
+            out.bytes(record);
+        }
         return new Records(out.array());
     }
 
@@ -63,7 +77,7 @@ public final class Records implements Encodable {
     }
 
     public List<Digest> hashes() {
-        return Collections.unmodifiableList(hashes != null ? hashes : hashEach(body));
+        return count == 1 ? List.of(root) : Collections.unmodifiableList(hashes != null ? hashes : hashEach(body));
     }
 
     public Digest root() {
@@ -75,7 +89,7 @@ public final class Records implements Encodable {
         return new ByteReader(body).repeat(count(), in -> in.bytes(Limits.MAX_RECORD_BYTES));
     }
 
-    /** Each record without a copy. Do not write to them: read-only buffers would slow down every {@link ByteReader}. */
+    /** Each record without a copy. Do not write to them: a {@link ByteReader} would have to copy a read-only buffer. */
     public List<ByteBuffer> views() {
         if (count() == 1) {
             // The usual case needs no length, which spares a reader on another core a cache miss.
@@ -95,7 +109,7 @@ public final class Records implements Encodable {
     }
 
     public int sizeBytes() {
-        return 4 + body.length;
+        return sizeBytes;
     }
 
     public static Records read(ByteReader in) {

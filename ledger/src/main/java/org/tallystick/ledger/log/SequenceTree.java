@@ -1,8 +1,8 @@
 package org.tallystick.ledger.log;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
@@ -11,15 +11,32 @@ import org.tallystick.ledger.crypto.MerkleTree;
 
 /** The tree over a partition's {@link SequenceEntry entries}, sorted by their leaf hashes. */
 public final class SequenceTree {
-    private static final Comparator<Digest> BYTE_ORDER = Comparator.comparing(Digest::a, Long::compareUnsigned)
-            .thenComparing(Digest::b, Long::compareUnsigned)
-            .thenComparing(Digest::c, Long::compareUnsigned)
-            .thenComparing(Digest::d, Long::compareUnsigned);
 
     private final List<Digest> leaves;
 
     public SequenceTree(Collection<SequenceEntry> entries) {
-        leaves = entries.stream().map(MerkleTree::leafHash).sorted(BYTE_ORDER).toList();
+        this(hashesOf(entries));
+    }
+
+    private SequenceTree(Digest[] leafHashes) {
+        Arrays.sort(leafHashes, SequenceTree::compareBytes);
+        leaves = Arrays.asList(leafHashes);
+    }
+
+    /** For a caller that remembers its entries' leaf hashes. It gives up the array. */
+    public static SequenceTree ofLeaves(Digest[] leafHashes) {
+        return new SequenceTree(leafHashes);
+    }
+
+    private static Digest[] hashesOf(Collection<SequenceEntry> entries) {
+        return entries.stream().map(MerkleTree::leafHash).toArray(Digest[]::new);
+    }
+
+    private static int compareBytes(Digest x, Digest y) {
+        if (x.a() != y.a()) {
+            return Long.compareUnsigned(x.a(), y.a());
+        }
+        return Arrays.compareUnsigned(x.encode(), y.encode());
     }
 
     public int size() {
@@ -32,7 +49,7 @@ public final class SequenceTree {
 
     /** The entry must be one of the tree's. */
     public InclusionProof prove(SequenceEntry entry) {
-        int position = Collections.binarySearch(leaves, MerkleTree.leafHash(entry), BYTE_ORDER);
+        int position = Collections.binarySearch(leaves, MerkleTree.leafHash(entry), SequenceTree::compareBytes);
         return InclusionProof.of(position, size(), (level, index) -> level == 0 ? leaves.get((int) index) : null);
     }
 }

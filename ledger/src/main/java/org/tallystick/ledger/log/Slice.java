@@ -8,21 +8,57 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.Signature;
 
-/** A signed run of one publisher's records. Its header always matches its records; nothing else is checked here. */
+/**
+ * A signed run of one publisher's records. Its header always matches its records; nothing else is checked here.
+ *
+ * <p>It is passed on far more often than it is looked into, so it keeps the bytes that it came as.
+ */
 public final class Slice implements Encodable {
+    /** The partition, session and first sequence number. */
+    private static final int PLACE_BYTES = 20;
+
     private final SliceHeader header;
-    private final Authorship authorship;
+
+    /** Its byte form up to the records: the publisher, the place, and the authorship. */
+    private final byte[] lead;
+
     private final Records records;
     private final Digest digest;
+    private final int sizeBytes;
 
     public Slice(SliceHeader header, Authorship authorship, Records records) {
+        this(header, leadOf(header, authorship), records);
         MalformedException.require(
                 header.count() == records.count() && header.recordsRoot().equals(records.root()),
                 "a slice's header does not match its records");
+    }
+
+    private Slice(SliceHeader header, byte[] lead, Records records) {
         this.header = header;
-        this.authorship = authorship;
+        this.lead = lead;
         this.records = records;
-        this.digest = digestOf(header, authorship);
+        sizeBytes = lead.length + records.sizeBytes();
+        int split = authorshipAt();
+        // The same bytes as in digestOf.
+        digest = Sha256.hash(
+                Sha256.Domain.SLICE,
+                out -> out.raw(lead, 0, split)
+                        .u16(header.count())
+                        .put(header.recordsRoot())
+                        .raw(lead, split, lead.length - split));
+    }
+
+    private static byte[] leadOf(SliceHeader header, Authorship authorship) {
+        return new ByteWriter(header.publisher().sizeBytes()
+                        + PLACE_BYTES
+                        + authorship.path().sizeBytes()
+                        + Signature.BYTES)
+                .put(header.publisher())
+                .u32(header.partition())
+                .i64(header.session())
+                .i64(header.firstSequence())
+                .put(authorship)
+                .array();
     }
 
     public static Digest digestOf(SliceHeader header, Authorship authorship) {
@@ -33,8 +69,13 @@ public final class Slice implements Encodable {
         return header;
     }
 
+    /** Decoded at each call. */
     public Authorship authorship() {
-        return authorship;
+        return Authorship.read(new ByteReader(lead, authorshipAt(), lead.length - authorshipAt()));
+    }
+
+    private int authorshipAt() {
+        return header.publisher().sizeBytes() + PLACE_BYTES;
     }
 
     public Records records() {
@@ -48,32 +89,27 @@ public final class Slice implements Encodable {
 
     /** The exact length of its byte form. */
     public int sizeBytes() {
-        return header.publisher().sizeBytes()
-                + 20
-                + authorship.path().sizeBytes()
-                + Signature.BYTES
-                + records.sizeBytes();
+        return sizeBytes;
     }
 
     public static Slice read(ByteReader in) {
+        int start = in.position();
         var publisher = PublisherId.read(in);
         int partition = in.u32();
         long session = in.u64();
         long firstSequence = in.u64();
-        var authorship = Authorship.read(in);
+        Authorship.skip(in);
+        byte[] lead = in.copyFrom(start);
         var records = Records.read(in);
         return new Slice(
                 new SliceHeader(publisher, partition, session, firstSequence, records.count(), records.root()),
-                authorship,
+                lead,
                 records);
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(header.publisher())
-                .u32(header.partition())
-                .i64(header.session())
-                .i64(header.firstSequence());
-        out.put(authorship).put(records);
+        out.raw(lead);
+        records.write(out);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.proof;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
@@ -13,17 +14,21 @@ import org.tallystick.ledger.log.Limits;
 
 /** The leaves that one leader proposed together, from many partitions, so that they can share votes. */
 public final class Bundle implements Encodable {
-    private final List<Leaf> leaves;
+    /** As they are written. Every partition keeps its last bundle for the sake of its lock, so it is a few objects only. */
+    private final byte[] leaves;
+
     private final MerkleTree tree;
     private final BundleId id;
 
     public Bundle(List<Leaf> leaves) {
         MalformedException.require(!leaves.isEmpty(), "a bundle has no leaves");
-        this.leaves = List.copyOf(leaves);
+        var out = new ByteWriter(leaves.size() * Leaf.BYTES);
         var hashes = new ArrayList<Digest>(leaves.size());
         for (Leaf leaf : leaves) {
+            leaf.write(out);
             hashes.add(leaf.hashAt(hashes.size()));
         }
+        this.leaves = out.array();
         tree = new MerkleTree(hashes);
         id = new BundleId(tree.root(), leaves.size());
     }
@@ -32,8 +37,27 @@ public final class Bundle implements Encodable {
         return id;
     }
 
+    public int size() {
+        return id.leafCount();
+    }
+
+    public Leaf leaf(int index) {
+        return Leaf.read(new ByteReader(leaves, index * Leaf.BYTES, Leaf.BYTES));
+    }
+
+    /** Each is decoded when it is asked for. */
     public List<Leaf> leaves() {
-        return leaves;
+        return new AbstractList<>() {
+            @Override
+            public Leaf get(int index) {
+                return leaf(index);
+            }
+
+            @Override
+            public int size() {
+                return id.leafCount();
+            }
+        };
     }
 
     public MerklePath pathOf(int index) {
@@ -46,6 +70,6 @@ public final class Bundle implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
-        out.list(leaves);
+        out.u32(size()).raw(leaves);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.proof;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -16,6 +17,16 @@ public record BundleId(Digest root, int leafCount) implements Encodable {
 
     public static BundleId read(ByteReader in) {
         return new BundleId(Digest.read(in), in.u16());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof BundleId that && leafCount == that.leafCount && root.equals(that.root);
+    }
+
+    @Override
+    public int hashCode() {
+        return root.hashCode();
     }
 
     @Override

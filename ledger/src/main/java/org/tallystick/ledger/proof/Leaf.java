@@ -9,6 +9,8 @@ import org.tallystick.ledger.log.Batch;
 
 /** One batch as proposed in one view. Votes are cast on leaves. */
 public record Leaf(int partition, long view, long height, Digest batchHash) implements Encodable {
+    public static final int BYTES = 20 + Digest.BYTES;
+
     public static Leaf of(long view, Batch batch) {
         return new Leaf(batch.partition(), view, batch.height(), batch.hash());
     }

@@ -24,6 +24,10 @@ public final class LeafSet implements Encodable {
         return leftOut.isEmpty() ? ALL : new LeafSet(leftOut);
     }
 
+    public boolean isAll() {
+        return leftOut.isEmpty();
+    }
+
     public boolean contains(int index) {
         return !leftOut.get(index);
     }
@@ -36,6 +40,10 @@ public final class LeafSet implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
+        if (isAll()) {
+            out.u8(0);
+            return;
+        }
         byte[] bits = leftOut.toByteArray();
         out.u8(bits.length).raw(bits);
     }
