@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -36,16 +36,16 @@ final class Driver {
     private boolean isInTurn;
 
     Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
-        SignatureCache signatures = options.signaturesOrNew();
+        ProofCache proofs = options.proofsOrNew();
 
         this.loop = transport.nextLoop();
         var network = new TlsNetwork(
                 transport,
                 loop,
                 identity,
-                receiver -> new FrameReader(this, receiver, helpers, identity.roster(), signatures));
-        this.engine = new ClientEngine(
-                identity, options.withSignatures(signatures), network, new SplittableRandom(SEEDS.nextLong()));
+                receiver -> new FrameReader(this, receiver, helpers, identity.roster(), proofs));
+        this.engine =
+                new ClientEngine(identity, options.withProofs(proofs), network, new SplittableRandom(SEEDS.nextLong()));
     }
 
     boolean isOwnThread() {

@@ -13,6 +13,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
@@ -55,12 +56,12 @@ final class FrameReader implements ConnectionHandler {
     private final Deque<Slot> waiting = new ArrayDeque<>(1);
     private int waitingBytes;
 
-    FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Roster roster, SignatureCache signatures) {
+    FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Roster roster, ProofCache proofs) {
         this.driver = driver;
         this.receiver = receiver;
         this.helpers = helpers;
-        this.signatures = signatures;
-        this.verifier = new Verifier(roster, signatures);
+        this.signatures = proofs.signatures();
+        this.verifier = new Verifier(roster, proofs);
     }
 
     @Override

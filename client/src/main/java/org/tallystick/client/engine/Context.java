@@ -47,7 +47,7 @@ final class Context {
         this.options = options;
         this.network = network;
         this.random = random;
-        this.verifier = new Verifier(roster, options.signaturesOrNew());
+        this.verifier = new Verifier(roster, options.proofsOrNew());
         this.home = Objects.checkIndex(
                 Objects.requireNonNullElse(
                         options.home(), identity.credential().app().member()),

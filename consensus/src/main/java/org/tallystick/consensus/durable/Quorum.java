@@ -2,20 +2,50 @@ package org.tallystick.consensus.durable;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.Votes;
 import org.tallystick.ledger.roster.Group;
 
-/** The votes of one phase on one bundle. They are kept once, and each leaf's proof is cut from them when needed. */
-public record Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int size) implements Encodable {
+/**
+ * The votes of one phase on one bundle. They are kept once, and each leaf's proof is cut from them when needed.
+ *
+ * @param common the votes of every leaf's proof, or null if some vote leaves a leaf out
+ */
+public record Quorum(
+        Phase phase,
+        Bundle bundle,
+        List<SignedVote> votes,
+        int size,
+        @Nullable Votes common) implements Encodable {
+    public Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int size) {
+        this(phase, bundle, votes, size, supportAll(votes) ? choose(votes, size, 0) : null);
+    }
+
+    private static boolean supportAll(List<SignedVote> votes) {
+        for (SignedVote vote : votes) {
+            if (!vote.leaves().equals(LeafSet.ALL)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The proof for a leaf that at least {@code size} of the voters support. */
     public QuorumProof proofOf(int index) {
+        Votes chosen = common != null ? common : choose(votes, size, index);
+        return new QuorumProof(phase, bundle.leaves().get(index), bundle.pathOf(index), chosen);
+    }
+
+    private static Votes choose(List<SignedVote> votes, int size, int index) {
         var chosen = new ArrayList<SignedVote>(size);
         int signers = 0;
         for (SignedVote vote : votes) {
@@ -24,7 +54,7 @@ public record Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int siz
                 chosen.add(vote);
             }
         }
-        return new QuorumProof(phase, bundle.leaves().get(index), bundle.pathOf(index), chosen);
+        return Votes.of(chosen);
     }
 
     public static Quorum read(ByteReader in) {

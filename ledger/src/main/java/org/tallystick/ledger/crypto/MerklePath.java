@@ -77,6 +77,12 @@ public final class MerklePath implements Encodable {
         return 4 + siblings.length;
     }
 
+    /** The length of the byte form that starts with these two numbers. */
+    public static int sizeBytes(int index, int size) {
+        require(index < size, "a path starts outside its tree");
+        return 4 + Digest.BYTES * length(index, size);
+    }
+
     public static MerklePath read(ByteReader in) {
         int index = in.u16();
         int size = in.u16();

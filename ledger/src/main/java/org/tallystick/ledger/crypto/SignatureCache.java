@@ -1,12 +1,17 @@
 package org.tallystick.ledger.crypto;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers signatures found valid, in a table of fixed size. Thread-safe without locks: an entry is an immutable hash
- * of key, message and signature, so a lost race only costs a second check.
+ * Remembers signatures found valid, in a table of fixed size. Thread-safe: an entry is an immutable hash of key,
+ * message and signature, so a lost race only costs a second check.
  */
 public final class SignatureCache {
+    /** Many threads meet a new envelope at the same moment. One checks it, and the others wait for the result. */
+    private static final Object[] CHECKING =
+            Stream.generate(Object::new).limit(1024).toArray();
+
     private volatile @Nullable Digest[] table;
 
     public SignatureCache(int entries) {
@@ -29,10 +34,12 @@ public final class SignatureCache {
         if (entry.equals(valid[slot])) {
             return true;
         }
-        if (!key.verifies(message, signature)) {
-            return false;
+        synchronized (CHECKING[(int) entry.b() & (CHECKING.length - 1)]) {
+            if (!entry.equals(valid[slot]) && !key.verifies(message, signature)) {
+                return false;
+            }
+            valid[slot] = entry;
+            return true;
         }
-        valid[slot] = entry;
-        return true;
     }
 }

@@ -2,7 +2,6 @@ package org.tallystick.ledger.proof;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
-import java.util.BitSet;
 import java.util.List;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
@@ -24,11 +23,15 @@ import org.tallystick.ledger.roster.Roster;
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
     private final Roster roster;
-    private final SignatureCache signatures;
+    private final ProofCache cache;
+
+    public Verifier(Roster roster, ProofCache cache) {
+        this.roster = roster;
+        this.cache = cache;
+    }
 
     public Verifier(Roster roster, SignatureCache signatures) {
-        this.roster = roster;
-        this.signatures = signatures;
+        this(roster, new ProofCache(signatures));
     }
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
@@ -134,12 +137,35 @@ public final class Verifier {
         MerklePath path = proof.path();
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
-        var signers = new BitSet();
-        for (SignedVote vote : proof.votes()) {
-            check(!signers.get(vote.signer()), "a member is counted twice");
-            signers.set(vote.signer());
-            check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
-            verifyEndorsement(group, proof.phase().statement(bundle, vote.leaves()), vote.endorsement());
+        Votes votes = proof.votes();
+        long signers = 0;
+        for (int i = 0; i < votes.size(); i++) {
+            int signer = votes.signer(i);
+            check(signer < roster.members().size(), "the signer is not a member");
+            check((signers & 1L << signer) == 0, "a member is counted twice");
+            signers |= 1L << signer;
+            check(votes.supports(i, path.index()), "a vote leaves this batch out");
+        }
+        ProofCache.Checked checked = cache.votesOn(roster, group, proof.phase(), bundle);
+        for (int i = 0; i < votes.size(); i++) {
+            if (!checked.holds(votes, i)) {
+                verifyVotes(group, proof.phase(), bundle, votes, checked);
+                return;
+            }
+        }
+    }
+
+    /** Threads that meet the same new votes start at different ones, and so share the work. */
+    private void verifyVotes(int group, Phase phase, BundleId bundle, Votes votes, ProofCache.Checked checked)
+            throws InvalidProofException {
+        int first = Math.floorMod(Thread.currentThread().hashCode(), votes.size());
+        for (int step = 0; step < votes.size(); step++) {
+            int i = (first + step) % votes.size();
+            if (!checked.holds(votes, i)) {
+                SignedVote vote = votes.get(i);
+                verifyEndorsement(group, phase.statement(bundle, vote.leaves()), vote.endorsement());
+                checked.add(votes, i);
+            }
         }
     }
 
@@ -159,7 +185,7 @@ public final class Verifier {
         check(signer < roster.members().size(), "the signer is not a member");
         VerifyingKey key = roster.group(group).node(signer).keys().signing();
         check(
-                signatures.verifies(key, Endorsement.message(roster, group, signer, size, root), signature),
+                cache.signatures().verifies(key, Endorsement.message(roster, group, signer, size, root), signature),
                 "a member's signature is wrong");
     }
 }

@@ -124,6 +124,29 @@ class VerifierTest {
         }
     }
 
+    @Test
+    void aBundleThatPassedBeforeLendsNothingToADamagedProofOfIt() throws InvalidProofException {
+        verifier.verify(range(certificate));
+        noSingleChangedBitOfARangeIsAccepted();
+        fourVotesAreNotEnoughEvenIfOneIsRepeated();
+        aVoteCountsOnlyForTheLeavesThatItSupports();
+        aRootDoesNotPassForATreeOfAnotherSize();
+    }
+
+    @Test
+    void aSharedCacheKeepsPhasesAndExchangesApart() throws InvalidProofException {
+        var shared = new ProofCache(1);
+        var ours = new Verifier(roster, shared);
+        QuorumProof commits = proof(roster, Phase.COMMIT, LeafSet.ALL, 0, 1, 2, 3, 4);
+        ours.verifyQuorum(0, commits);
+        assertRejected(
+                () -> ours.verifyQuorum(
+                        0, new QuorumProof(Phase.ATTEST, commits.leaf(), commits.path(), commits.votes())),
+                "signature");
+        ours.verifyQuorum(0, certificate);
+        assertRejected(() -> new Verifier(roster("other"), shared).verifyQuorum(0, certificate), "signature");
+    }
+
     private static void assertRejected(ThrowingCallable check, String reason) {
         assertThatThrownBy(check).isInstanceOf(InvalidProofException.class).hasMessageContaining(reason);
     }

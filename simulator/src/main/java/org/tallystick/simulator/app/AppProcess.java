@@ -12,6 +12,7 @@ import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.Violation;
@@ -41,7 +42,7 @@ public final class AppProcess {
         alarm = new Alarm(stage.world(), this, this::takeTurn);
         engine = new ClientEngine(
                 new Identity(stage.founders().roster(), app.credential(), app.keys()),
-                options.withSignatures(stage.signatures())
+                options.withProofs(new ProofCache(stage.signatures()))
                         .withRequestTimeout(Duration.ofHours(1))
                         .withListener(this::onLeft),
                 (_, member, receiver) -> connect(member, receiver),

@@ -16,9 +16,9 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
@@ -37,8 +37,7 @@ final class TallystickClients implements Clients {
         this.options = options;
         ClientOptions separate =
                 ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
-        clientOptions =
-                options.shareVerification() ? separate.withSignatures(new SignatureCache(SHARED_SIGNATURES)) : separate;
+        clientOptions = options.shareVerification() ? separate.withProofs(new ProofCache(SHARED_SIGNATURES)) : separate;
         runtime = new ClientRuntime(options.threads());
         partitions = new Partitions(options.topics());
     }
