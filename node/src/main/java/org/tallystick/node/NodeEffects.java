@@ -1,27 +1,19 @@
 package org.tallystick.node;
 
-import java.util.List;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.consensus.Effects;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.SliceHeader;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
-import org.tallystick.node.work.Readers;
 import org.tallystick.serving.Serving;
+import org.tallystick.serving.ServingEffects;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Readers clientReaders, Serving serving)
-        implements Effects {
+record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Serving serving) implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
     @Override
@@ -42,27 +34,6 @@ record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Reade
     @Override
     public void serveHistory(int member, HistoryQuery query) {
         peerReads.answer(member, query);
-    }
-
-    @Override
-    public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
-        serving.certified(batches, range);
-        clientReaders.onCertified(batches);
-    }
-
-    @Override
-    public void passed(SliceHeader slice) {
-        serving.passed(slice);
-    }
-
-    @Override
-    public void refused(SliceHeader slice, Refusal reason) {
-        serving.refused(slice, reason);
-    }
-
-    @Override
-    public void governanceCommitted(long height) {
-        serving.governanceCommitted(height);
     }
 
     @Override

@@ -62,19 +62,21 @@ final class Feeds {
         }
     }
 
+    boolean hasSubscribers(int partition) {
+        return partition < byPartition.length && byPartition[partition] != null;
+    }
+
+    /** Only for a partition that has subscribers. */
     void onCertified(Announcement announcement) {
-        Feed feed = announcement.partition < byPartition.length ? byPartition[announcement.partition] : null;
-        if (feed == null) {
-            return;
-        }
+        Feed feed = existing(announcement.partition);
         boolean allHaveIt = true;
         for (Subscription subscription : feed.subscriptions) {
             allHaveIt &= subscription.owner.offer(subscription, announcement);
         }
-        if (allHaveIt) {
-            forgetRecent(feed);
-        } else {
+        if (!allHaveIt) {
             keep(feed, announcement);
+        } else if (recentBytes > 0) {
+            forgetRecent(feed);
         }
     }
 

@@ -28,8 +28,6 @@ public final class Serving {
     /** A shard whose thread is this far behind is skipped until it has drained, and then drops its connections. */
     static final long MAX_BACKLOG_BYTES = 256L * Limits.MIB;
 
-    private static final int EVENT_BYTES = 256;
-
     private static final class Mailbox {
         final Shard shard;
         final AtomicLong backlogBytes = new AtomicLong();
@@ -41,13 +39,12 @@ public final class Serving {
     }
 
     private final int groupId;
+    private final ServingHost host;
     private final Catalog catalog;
     private final Heights heights = new Heights();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
-    private List<Announcement> announcements = new ArrayList<>();
-    private List<Consumer<Shard>> notices = new ArrayList<>();
-    private long turnBytes;
+    private Turn turn = new Turn();
 
     /** Makes one shard for each thread. {@code recovered} is what the replica starts from. */
     public Serving(
@@ -58,6 +55,7 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
+        this.host = host;
         catalog = new Catalog(seat.roster());
         if (groupId == 0) {
             heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
@@ -87,8 +85,7 @@ public final class Serving {
     /** See {@link Effects#certified}. The list must not change afterwards. */
     public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
         var announcement = new Announcement(batches, range);
-        announcements.add(announcement);
-        turnBytes += announcement.sizeBytes;
+        turn.add(announcement);
         heights.raise(announcement.partition, announcement.lastHeight);
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
@@ -123,30 +120,29 @@ public final class Serving {
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
-        boolean hasNews = turnBytes > 0;
+        boolean hasNews = turn.sizeBytes > 0;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {
                 restartIfDrained(mailbox);
             } else if (hasNews) {
-                post(mailbox, announcements, notices, turnBytes);
+                post(mailbox, turn);
             }
         }
         if (hasNews) {
-            announcements = new ArrayList<>();
-            notices = new ArrayList<>();
-            turnBytes = 0;
+            host.onLiveTraffic(turn.announcements.size(), turn.sizeBytes);
+            turn = new Turn();
         }
     }
 
-    private static void post(Mailbox mailbox, List<Announcement> certified, List<Consumer<Shard>> rest, long bytes) {
+    private static void post(Mailbox mailbox, Turn turn) {
         if (mailbox.backlogBytes.get() > MAX_BACKLOG_BYTES) {
             mailbox.hasMissedTurns = true;
             return;
         }
-        mailbox.backlogBytes.addAndGet(bytes);
+        mailbox.backlogBytes.addAndGet(turn.sizeBytes);
         mailbox.shard.thread.execute(() -> {
-            mailbox.backlogBytes.addAndGet(-bytes);
-            mailbox.shard.onTurn(certified, rest);
+            mailbox.backlogBytes.addAndGet(-turn.sizeBytes);
+            mailbox.shard.onTurn(turn);
         });
     }
 
@@ -160,8 +156,7 @@ public final class Serving {
     }
 
     private void notice(Consumer<Shard> notice) {
-        notices.add(notice);
-        turnBytes += EVENT_BYTES;
+        turn.add(notice);
     }
 
     private List<Topic> hostedTopics(Batch governance) {

@@ -1,6 +1,9 @@
 package org.tallystick.serving;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Problem;
 import org.tallystick.ledger.wire.ToClient;
@@ -9,11 +12,19 @@ import org.tallystick.ledger.wire.ToNode;
 /** The conversation with one client. Use it only on its shard's thread. */
 public final class Session {
     private static final int FRAME_OVERHEAD_BYTES = 128;
+    /** A write of this size is well used. */
+    private static final int MAX_GATHERED_BYTES = 64 * Limits.KIB;
 
     final Shard shard;
     final SessionReads reads;
     final Publishing publishing;
     final Subscriptions subscriptions;
+    /** For {@link WritePace}: whether the session is in its queue, and when it must leave. */
+    boolean awaitsWrite;
+
+    long writeByMicros;
+    private final List<Reply> gathered = new ArrayList<>();
+    private int gatheredBytes;
     private final Queries queries;
     private final ClientLink link;
     private boolean isOverrun;
@@ -78,6 +89,33 @@ public final class Session {
     }
 
     void send(Reply reply) {
+        sendGathered();
+        write(reply);
+    }
+
+    /** Like {@link #send}, but it may wait for others, as {@link WritePace} decides. Only within a turn. */
+    void sendSoon(Reply reply) {
+        gathered.add(reply);
+        // Encoded now, while what the turn's certificates share is in this core's cache.
+        gatheredBytes += reply.bytes().length;
+        if (gatheredBytes >= MAX_GATHERED_BYTES) {
+            sendGathered();
+        } else {
+            shard.writePace.add(this);
+        }
+    }
+
+    void sendGathered() {
+        if (gatheredBytes > 0) {
+            for (int i = 0; i < gathered.size(); i++) {
+                write(gathered.get(i));
+            }
+            gathered.clear();
+            gatheredBytes = 0;
+        }
+    }
+
+    private void write(Reply reply) {
         if (isClosed || isOverrun) {
             return;
         }

@@ -34,7 +34,11 @@ public final class Shard {
     final Unread unread;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
+    final WritePace writePace = new WritePace(this);
     Heights heights;
+    /** As of the last {@link #readClock}. */
+    long nowMicros;
+
     Standing standing = Standing.CATCHING_UP;
     long committedGovernanceHeight;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
@@ -76,17 +80,28 @@ public final class Shard {
     }
 
     /** Announcements go first, so that what a notice looks up in the log includes all of its own turn. */
-    void onTurn(List<Announcement> announcements, List<Consumer<Shard>> notices) {
+    void onTurn(Turn turn) {
+        readClock();
         boolean mayAnswer = mayAnswer();
-        for (Announcement announcement : announcements) {
-            heights.raise(announcement.partition, announcement.lastHeight);
-            if (mayAnswer) {
-                acknowledgements.onCertified(announcement);
+        for (int i = 0, count = turn.announcements.size(); i < count; i++) {
+            int partition = turn.partitions[i];
+            heights.raise(partition, turn.lastHeights[i]);
+            if (feeds.hasSubscribers(partition)) {
+                feeds.onCertified(turn.announcements.get(i));
             }
-            feeds.onCertified(announcement);
+            if (mayAnswer && acknowledgements.mayAwait(turn.publisherHashes[i])) {
+                acknowledgements.onCertified(turn.announcements.get(i));
+            }
         }
-        notices.forEach(notice -> notice.accept(this));
+        for (Consumer<Shard> notice : turn.notices) {
+            notice.accept(this);
+        }
+        writePace.writeWhatIsDue();
         settle();
+    }
+
+    void readClock() {
+        nowMicros = thread.nowMicros();
     }
 
     void onTopic(Topic topic) {

@@ -7,4 +7,7 @@ public interface ShardThread {
 
     /** Runs the task after a delay. Called only on this thread. */
     void schedule(long delayMicros, Runnable task);
+
+    /** A clock that never goes back, and starts at 0 or above. Called only on this thread. */
+    long nowMicros();
 }

@@ -84,7 +84,9 @@ final class Subscriptions {
         }
         // Announcements have a gap where the replica jumped to a trim point. The disk then has the proof.
         if (announcement.holdsBatchAfter(subscription.height) && mayDeliver(subscription)) {
-            deliver(subscription, announcement.after(subscription.height));
+            Delivery delivery = announcement.after(subscription.height);
+            count(subscription, delivery);
+            session.sendSoon(delivery.reply());
             return true;
         }
         queueIfBehind(subscription);
@@ -170,7 +172,8 @@ final class Subscriptions {
     }
 
     private void advance(Subscription subscription, Delivery delivery) {
-        deliver(subscription, delivery);
+        count(subscription, delivery);
+        session.send(delivery.reply());
         queueIfBehind(subscription);
         if (!subscription.isCatchingUp) {
             shard.feeds.onCaughtUp(subscription);
@@ -187,13 +190,12 @@ final class Subscriptions {
         }
     }
 
-    private void deliver(Subscription subscription, Delivery delivery) {
+    private void count(Subscription subscription, Delivery delivery) {
         subscription.height = delivery.lastHeight();
         if (!isGovernance(subscription)) {
             creditBytes -= delivery.sizeBytes();
         }
         shard.counters.deliveredBytes.add(delivery.sizeBytes());
-        session.send(delivery.reply());
     }
 
     private boolean mayDeliver(Subscription subscription) {

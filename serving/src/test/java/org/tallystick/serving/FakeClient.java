@@ -22,6 +22,8 @@ final class FakeClient implements ClientLink {
     private boolean isReading = true;
     private boolean isAboutToStall;
 
+    int writes;
+
     @Nullable
     String closedBecause;
 
@@ -101,6 +103,7 @@ final class FakeClient implements ClientLink {
     @Override
     public void flush() {
         unflushed.forEach(reply -> inbox.add(ByteReader.decode(reply.bytes(), ToClient::read)));
+        writes += unflushed.isEmpty() ? 0 : 1;
         replies.addAll(unflushed);
         unflushed.clear();
     }

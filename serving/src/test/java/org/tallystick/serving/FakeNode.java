@@ -77,6 +77,7 @@ final class FakeNode implements ServingHost, ShardThread {
     boolean isSkipping;
 
     long timeMillis;
+    long nowMicros;
 
     private final Random random = new Random(1);
     private final Seat seat;
@@ -230,12 +231,19 @@ final class FakeNode implements ServingHost, ShardThread {
 
     /** Runs the timers that are set, then everything until only new timers are left. */
     void run() {
+        nowMicros += 1_000;
         shardTasks.addAll(timers);
         timers.clear();
         runShard();
         while (!reads.isEmpty() || !backlogReads.isEmpty()) {
             (reads.isEmpty() ? backlogReads : reads).remove().run();
             runShard();
+        }
+    }
+
+    void runFor(long micros) {
+        for (long end = nowMicros + micros; nowMicros < end; ) {
+            run();
         }
     }
 
@@ -282,5 +290,10 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void schedule(long delayMicros, Runnable task) {
         timers.add(task);
+    }
+
+    @Override
+    public long nowMicros() {
+        return nowMicros;
     }
 }

@@ -85,6 +85,8 @@ public final class ClientPort implements Acceptor {
     }
 
     private record LoopAsShardThread(Loop loop) implements ShardThread {
+        private static final long START_NANOS = System.nanoTime();
+
         @Override
         public void execute(Runnable task) {
             loop.execute(task);
@@ -93,6 +95,11 @@ public final class ClientPort implements Acceptor {
         @Override
         public void schedule(long delayMicros, Runnable task) {
             loop.schedule(task, delayMicros);
+        }
+
+        @Override
+        public long nowMicros() {
+            return (System.nanoTime() - START_NANOS) / 1000;
         }
     }
 }

@@ -56,6 +56,11 @@ public final class ServingSupport implements ServingHost {
     }
 
     @Override
+    public void onLiveTraffic(int ranges, long bytes) {
+        readers.onLiveTraffic(ranges, bytes);
+    }
+
+    @Override
     public void withReplica(Consumer<Replica> task) {
         queries.add(task);
     }

@@ -32,7 +32,7 @@ final class BacklogPace {
         windowStartNanos = nowNanos;
     }
 
-    void onLive(int batches, int bytes) {
+    void onLive(int batches, long bytes) {
         liveBatches.setRelease(liveBatches.getPlain() + batches);
         liveBytes.setRelease(liveBytes.getPlain() + bytes);
     }

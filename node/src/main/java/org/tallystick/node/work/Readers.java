@@ -1,11 +1,9 @@
 package org.tallystick.node.work;
 
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.serving.DiskTask;
 
 /** The threads that read old batches for clients, and where every reader reports damage. */
@@ -45,12 +43,8 @@ public final class Readers implements AutoCloseable {
     }
 
     /** Live traffic sets the pace of catch-up. Call it only on the replica's thread. */
-    public void onCertified(List<Batch> batches) {
-        int bytes = 0;
-        for (Batch batch : batches) {
-            bytes += batch.sizeBytes();
-        }
-        pace.onLive(batches.size(), bytes);
+    public void onLiveTraffic(int ranges, long bytes) {
+        pace.onLive(ranges, bytes);
     }
 
     public void onDamage(DamagedHistoryException damage) {

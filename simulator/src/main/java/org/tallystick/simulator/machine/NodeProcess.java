@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.tallystick.consensus.Effects;
 import org.tallystick.consensus.HistoryServer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
@@ -25,14 +24,13 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.Serving;
+import org.tallystick.serving.ServingEffects;
 import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
@@ -46,7 +44,7 @@ import org.tallystick.storage.Store;
  * One run of a node, from its start to its crash: the real parts, wired as the real node wires them. What would be its
  * threads are events with random delays.
  */
-final class NodeProcess implements Effects {
+final class NodeProcess implements ServingEffects {
     private final Stage stage;
     private final World world;
     private final Machine machine;
@@ -229,18 +227,8 @@ final class NodeProcess implements Effects {
     }
 
     @Override
-    public void passed(SliceHeader slice) {
-        serving.passed(slice);
-    }
-
-    @Override
-    public void refused(SliceHeader slice, Refusal reason) {
-        serving.refused(slice, reason);
-    }
-
-    @Override
-    public void governanceCommitted(long height) {
-        serving.governanceCommitted(height);
+    public Serving serving() {
+        return serving;
     }
 
     @Override
@@ -319,6 +307,11 @@ final class NodeProcess implements Effects {
         @Override
         public void schedule(long delayMicros, Runnable task) {
             after(delayMicros, task);
+        }
+
+        @Override
+        public long nowMicros() {
+            return world.nowMicros();
         }
     }
 }

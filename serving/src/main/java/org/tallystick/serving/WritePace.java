@@ -1,0 +1,71 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+
+/**
+ * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. While a
+ * shard writes little, each goes out at once. Beyond a budget of writes, subscribers queue for their turn and gather
+ * deliveries meanwhile, but none waits longer than {@link #MAX_HOLD_MICROS}.
+ */
+final class WritePace {
+    static final long MAX_HOLD_MICROS = 10_000;
+    /** The budget, which is a few percent of a core. */
+    static final long MICROS_PER_WRITE = 500;
+    /** Enough for one message to reach many subscribers at once. */
+    static final int BURST_WRITES = 256;
+
+    /** Those that fall due within this time share one waking of the thread. */
+    private static final long TICK_MICROS = 2_000;
+
+    private final Shard shard;
+    private final ArrayDeque<Session> waiting = new ArrayDeque<>();
+    private final Runnable tick = this::onTick;
+    private long unspentMicros = BURST_WRITES * MICROS_PER_WRITE;
+    private long earnedUntilMicros;
+    private boolean isTickSet;
+
+    WritePace(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** The session has begun to gather deliveries. */
+    void add(Session session) {
+        if (!session.awaitsWrite) {
+            session.awaitsWrite = true;
+            session.writeByMicros = shard.nowMicros + MAX_HOLD_MICROS;
+            waiting.add(session);
+        }
+    }
+
+    void writeWhatIsDue() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        long now = shard.nowMicros;
+        unspentMicros = Math.min(unspentMicros + now - earnedUntilMicros, BURST_WRITES * MICROS_PER_WRITE);
+        earnedUntilMicros = now;
+        for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
+            if (unspentMicros < MICROS_PER_WRITE && next.writeByMicros >= now + TICK_MICROS) {
+                setTick();
+                return;
+            }
+            unspentMicros = Math.max(0, unspentMicros - MICROS_PER_WRITE);
+            next.awaitsWrite = false;
+            next.sendGathered();
+        }
+    }
+
+    private void setTick() {
+        if (!isTickSet) {
+            isTickSet = true;
+            shard.thread.schedule(TICK_MICROS, tick);
+        }
+    }
+
+    private void onTick() {
+        isTickSet = false;
+        shard.readClock();
+        writeWhatIsDue();
+        shard.settle();
+    }
+}
