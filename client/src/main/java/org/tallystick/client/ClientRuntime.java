@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,10 +23,12 @@ public final class ClientRuntime implements AutoCloseable {
     private final ThreadPoolExecutor helpers;
 
     private final Transport transport;
+    private final List<Timers> timers;
     private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
     public ClientRuntime(int threads) {
         transport = new Transport("tallystick-client", threads);
+        timers = transport.loops().stream().map(Timers::new).toList();
         int helperCount =
                 Math.max(threads, Math.min(MAX_HELPERS, Runtime.getRuntime().availableProcessors()));
         helpers = new ThreadPoolExecutor(
@@ -55,7 +58,11 @@ public final class ClientRuntime implements AutoCloseable {
                     "The credential of app '" + identity.credential().app().name() + "' is not valid in exchange '"
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
-        var client = new TallyClient(this, ownsRuntime, identity, new Driver(transport, helpers, identity, options));
+        var client = new TallyClient(
+                this,
+                ownsRuntime,
+                identity,
+                new Driver(transport, timers.get(transport.nextLoop().index()), helpers, identity, options));
         clients.add(client);
         return client;
     }

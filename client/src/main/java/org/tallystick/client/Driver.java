@@ -1,13 +1,10 @@
 package org.tallystick.client;
 
 import java.security.SecureRandom;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.ClientEngine;
@@ -18,27 +15,46 @@ import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
 /** Runs one engine on one network thread: it supplies the time, the turns, and the connections. */
-final class Driver {
+final class Driver implements Runnable {
     private static final SecureRandom SEEDS = new SecureRandom();
-    private static final long EPOCH_NANOS = System.nanoTime();
+    private static final AtomicReferenceFieldUpdater<Driver, Input> NEWEST =
+            AtomicReferenceFieldUpdater.newUpdater(Driver.class, Input.class, "newest");
 
     /** So that a thread that sends without pause cannot keep the loop from its other clients. */
     private static final int MAX_INPUTS_PER_TURN = 1024;
+
+    private static final class Input {
+        final Runnable task;
+
+        @Nullable
+        Input next;
+
+        Input(Runnable task) {
+            this.task = task;
+        }
+    }
 
     /** Touch it only within an input. */
     final ClientEngine engine;
 
     private final Loop loop;
-    private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isTurnQueued = new AtomicBoolean();
-    private @Nullable Future<?> timer;
+    private final Timers timers;
+
+    /** What other threads have submitted, newest first. Whoever finds it empty asks for a turn. */
+    private volatile @Nullable Input newest;
+
+    /** What has been taken from {@link #newest} and not run yet, oldest first. */
+    private @Nullable Input taken;
+
+    private long dueMicros = ClientEngine.NEVER;
     private long timerAtMicros = ClientEngine.NEVER;
     private boolean isInTurn;
+    private boolean willContinue;
 
-    Driver(Transport transport, Executor helpers, Identity identity, ClientOptions options) {
+    Driver(Transport transport, Timers timers, Executor helpers, Identity identity, ClientOptions options) {
         ProofCache proofs = options.proofsOrNew();
-
-        this.loop = transport.nextLoop();
+        this.loop = timers.loop;
+        this.timers = timers;
         var network = new TlsNetwork(
                 transport,
                 loop,
@@ -54,12 +70,19 @@ final class Driver {
 
     /** From any thread. Inputs run in order. From one of this client's own callbacks, an input takes effect at once. */
     void submit(Runnable input) {
-        if (isOwnThread() && isInTurn && inputs.isEmpty()) {
+        if (isOwnThread() && isInTurn && taken == null && newest == null) {
             input.run();
             return;
         }
-        inputs.add(input);
-        queueTurn();
+        var added = new Input(input);
+        Input before;
+        do {
+            before = newest;
+            added.next = before;
+        } while (!NEWEST.compareAndSet(this, before, added));
+        if (before == null) {
+            loop.execute(this);
+        }
     }
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
@@ -79,62 +102,81 @@ final class Driver {
         loop.execute(task);
     }
 
-    private void queueTurn() {
-        if (isTurnQueued.compareAndSet(false, true)) {
-            loop.execute(() -> {
-                isTurnQueued.set(false);
-                turn();
-            });
-        }
-    }
-
     /** Before an input from the network. */
     void setTime() {
-        engine.setTime(nowMicros(), System.currentTimeMillis());
+        engine.setTime(Timers.nowMicros(), System.currentTimeMillis());
     }
 
-    void turn() {
+    /** Takes a turn. */
+    @Override
+    public void run() {
         if (isInTurn) {
-            queueTurn();
+            continueLater();
             return;
         }
         isInTurn = true;
         boolean isFinished = false;
         try {
             setTime();
-            Runnable input;
-            for (int i = 0; i < MAX_INPUTS_PER_TURN && (input = inputs.poll()) != null; i++) {
-                input.run();
+            Input input;
+            for (int i = 0; i < MAX_INPUTS_PER_TURN && (input = nextInput()) != null; i++) {
+                input.task.run();
             }
             wakeAt(engine.finishTurn());
-            isFinished = inputs.isEmpty();
+            isFinished = taken == null && newest == null;
         } finally {
             isInTurn = false;
             if (!isFinished) {
-                queueTurn();
+                continueLater();
             }
         }
     }
 
-    /** A timer that is too early is left alone: it costs one empty turn, which is less than moving it each time. */
-    private void wakeAt(long micros) {
-        if (micros >= timerAtMicros) {
-            return;
+    private void continueLater() {
+        if (!willContinue) {
+            willContinue = true;
+            loop.execute(() -> {
+                willContinue = false;
+                run();
+            });
         }
-        if (timer != null) {
-            timer.cancel(false);
-        }
-        timerAtMicros = micros;
-        timer = loop.schedule(
-                () -> {
-                    timer = null;
-                    timerAtMicros = ClientEngine.NEVER;
-                    turn();
-                },
-                micros - nowMicros());
     }
 
-    private static long nowMicros() {
-        return (System.nanoTime() - EPOCH_NANOS) / 1000;
+    private @Nullable Input nextInput() {
+        Input oldest = taken;
+        if (oldest == null && newest != null) {
+            for (Input rest = NEWEST.getAndSet(this, null); rest != null; ) {
+                Input older = rest.next;
+                rest.next = oldest;
+                oldest = rest;
+                rest = older;
+            }
+        }
+        taken = oldest == null ? null : oldest.next;
+        return oldest;
+    }
+
+    /** A timer that is too early is left alone. When it rings, the engine has usually lost interest. */
+    private void wakeAt(long micros) {
+        dueMicros = micros;
+        if (micros < timerAtMicros) {
+            long atMicros = Timers.rounded(micros, Timers.nowMicros());
+            if (atMicros < timerAtMicros) {
+                timerAtMicros = atMicros;
+                timers.set(this, atMicros);
+            }
+        }
+    }
+
+    void onTimer(long atMicros) {
+        if (atMicros != timerAtMicros) {
+            return;
+        }
+        timerAtMicros = ClientEngine.NEVER;
+        if (dueMicros <= atMicros) {
+            run();
+        } else {
+            wakeAt(dueMicros);
+        }
     }
 }

@@ -137,7 +137,7 @@ final class FrameReader implements ConnectionHandler {
             }
             connection.setReading(waitingBytes < MAX_WAITING_BYTES);
         }
-        driver.turn();
+        driver.run();
     }
 
     @Override

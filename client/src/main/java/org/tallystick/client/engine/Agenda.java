@@ -1,16 +1,19 @@
 package org.tallystick.client.engine;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.TreeSet;
+import java.util.Arrays;
 
 /** The engine's time, its timers, and the work that waits for the end of the turn. */
 final class Agenda {
     static final long MILLIS = 1_000;
     static final long SECONDS = 1_000_000;
 
-    private final TreeSet<Alarm> alarms = new TreeSet<>(
-            Comparator.<Alarm>comparingLong(alarm -> alarm.dueMicros).thenComparingLong(alarm -> alarm.order));
+    private static final int NOT_SET = -1;
+
+    /** A binary heap. Each alarm knows its place, as most are cancelled. */
+    private Alarm[] alarms = new Alarm[4];
+
+    private int alarmCount;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(4);
     private long nowMicros;
     private long alarmsSet;
@@ -20,7 +23,7 @@ final class Agenda {
         private final Runnable task;
         private long dueMicros;
         private long order;
-        private boolean isSet;
+        private int place = NOT_SET;
 
         private Alarm(Runnable task) {
             this.task = task;
@@ -29,24 +32,60 @@ final class Agenda {
         /** Rings after this long at the latest: an earlier setting stands. */
         void setIn(long delayMicros) {
             long due = nowMicros + Math.max(1, delayMicros);
-            if (!isSet || due < dueMicros) {
+            if (!isSet() || due < dueMicros) {
                 cancel();
                 dueMicros = due;
                 order = alarmsSet++;
-                isSet = true;
-                alarms.add(this);
+                if (alarmCount == alarms.length) {
+                    alarms = Arrays.copyOf(alarms, 2 * alarmCount);
+                }
+                settle(alarmCount++);
             }
         }
 
         boolean isSet() {
-            return isSet;
+            return place != NOT_SET;
         }
 
         void cancel() {
-            if (isSet) {
-                alarms.remove(this);
-                isSet = false;
+            if (isSet()) {
+                Alarm last = alarms[--alarmCount];
+                Arrays.fill(alarms, alarmCount, alarmCount + 1, null);
+                if (place < alarmCount) {
+                    last.settle(place);
+                }
+                place = NOT_SET;
             }
+        }
+
+        /** Moves up or down from an empty place in the heap. */
+        private void settle(int empty) {
+            int at = empty;
+            while (at > 0 && isBefore(alarms[(at - 1) / 2])) {
+                at = alarms[(at - 1) / 2].moveTo(at);
+            }
+            for (int child = 2 * at + 1; child < alarmCount; child = 2 * at + 1) {
+                if (child + 1 < alarmCount && alarms[child + 1].isBefore(alarms[child])) {
+                    child++;
+                }
+                if (isBefore(alarms[child])) {
+                    break;
+                }
+                at = alarms[child].moveTo(at);
+            }
+            moveTo(at);
+        }
+
+        /** Returns the place that it left. */
+        private int moveTo(int next) {
+            int left = place;
+            place = next;
+            alarms[next] = this;
+            return left;
+        }
+
+        private boolean isBefore(Alarm other) {
+            return dueMicros != other.dueMicros ? dueMicros < other.dueMicros : order < other.order;
         }
 
         /** While it rings: how late it is, because this process was paused or overloaded. */
@@ -56,21 +95,24 @@ final class Agenda {
     }
 
     /** A task that runs once at the end of the turn, however often it is asked for. */
-    final class Chore {
+    final class Chore implements Runnable {
         private final Runnable task;
         private boolean isDue;
 
         private Chore(Runnable task) {
-            this.task = () -> {
-                isDue = false;
-                task.run();
-            };
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            isDue = false;
+            task.run();
         }
 
         void request() {
             if (!isDue) {
                 isDue = true;
-                later(task);
+                later(this);
             }
         }
     }
@@ -102,12 +144,12 @@ final class Agenda {
             Runnable task = waiting.poll();
             if (task != null) {
                 task.run();
-            } else if (alarms.isEmpty()) {
+            } else if (alarmCount == 0) {
                 return ClientEngine.NEVER;
-            } else if (alarms.first().dueMicros > nowMicros) {
-                return alarms.first().dueMicros;
+            } else if (alarms[0].dueMicros > nowMicros) {
+                return alarms[0].dueMicros;
             } else {
-                Alarm due = alarms.first();
+                Alarm due = alarms[0];
                 due.cancel();
                 due.task.run();
             }

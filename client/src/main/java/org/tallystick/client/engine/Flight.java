@@ -9,7 +9,7 @@ import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
 /** One slice, from being cut until the client has proof of what became of it. Its bytes never change. */
-final class Flight {
+final class Flight extends Line.Item<Flight> {
     /** More than a slice's header, signature, path and tags take. */
     static final int OVERHEAD_BYTES = 1024;
 

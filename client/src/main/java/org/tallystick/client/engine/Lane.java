@@ -29,7 +29,7 @@ import org.tallystick.ledger.wire.ToClient;
  * first slice goes alone, at the best number known, and is renumbered only on proof that it can never be logged. Once a
  * slice of this session is in the log, no earlier session's can follow: the numbers are this process's, and it pipelines.
  */
-final class Lane {
+final class Lane extends Line.Item<Lane> {
     /** Small enough that one publisher's slice does not fill a batch. A larger record gets a slice of its own. */
     private static final int SLICE_BYTES = 256 * Limits.KIB;
 
@@ -90,7 +90,9 @@ final class Lane {
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
-        messages.forEach(message -> bodies.add(message.record));
+        for (Pending message : messages) {
+            bodies.add(message.record);
+        }
         Records records = Records.of(bodies);
         var header = new SliceHeader(outbox.publisher, partition, session, sequence, messages.size(), records.root());
         var flight = new Flight(this, header, records, messages, !isResend && sequence > nextSequence);
@@ -123,7 +125,7 @@ final class Lane {
         Flight oldest = pipeline.peek();
         return (oldest != null
                         && (logged.nextSequence() > oldest.header.firstSequence() || oldest.isRuledOutBy(logged)))
-                || resends.stream().anyMatch(resend -> resend.startsWithin(logged));
+                || (!resends.isEmpty() && resends.stream().anyMatch(resend -> resend.startsWithin(logged)));
     }
 
     /** Takes what a verified proof shows of this publisher ID in the partition. */
@@ -135,7 +137,9 @@ final class Lane {
     void onLogged(ToClient.Logged logged) {
         SliceHeader header = logged.proof().header();
         learn(header.session(), header.nextSequence());
-        resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
+        if (!resends.isEmpty()) {
+            resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
+        }
         Flight oldest = pipeline.peek();
         if (oldest != null && oldest.isRuledOutBy(header)) {
             onRuledOut(pipeline.remove(), logged);

@@ -1,6 +1,6 @@
 package org.tallystick.client.engine;
 
-import java.util.Set;
+import java.util.Collection;
 import org.tallystick.client.model.MemberChange.Reason;
 
 /**
@@ -23,7 +23,7 @@ final class Lateness {
     private final Context context;
     private final Route route;
     private final Object accuser;
-    private final Set<Flight> flights;
+    private final Collection<Flight> flights;
     private final Runnable sendAllAgain;
     private final Agenda.Alarm check;
     private final Patience patience;
@@ -33,8 +33,8 @@ final class Lateness {
     private int sluggishSlices;
     private long sluggishSinceMicros;
 
-    /** @param flights the outbox's own set, oldest first */
-    Lateness(Context context, Route route, Object accuser, Set<Flight> flights, Runnable sendAllAgain) {
+    /** @param flights the outbox's own, oldest first */
+    Lateness(Context context, Route route, Object accuser, Collection<Flight> flights, Runnable sendAllAgain) {
         this.context = context;
         this.route = route;
         this.accuser = accuser;
@@ -67,6 +67,7 @@ final class Lateness {
             }
             if (flights.isEmpty() && !isSluggish()) {
                 route.withdraw(accuser);
+                check.cancel();
             }
         }
     }

@@ -44,6 +44,12 @@ final class Liveness {
         tick.setIn(QUIET_MICROS);
     }
 
+    void stop() {
+        tick.cancel();
+        pinged = null;
+        awaitsAnswer = false;
+    }
+
     /** Call for each message from the member in use. */
     void onHeard(ToClient message) {
         long slowMicros = awaitsAnswer ? QUIET_PER_ROUND_TRIP * (context.now() - pingedAtMicros) : 0;
@@ -57,8 +63,7 @@ final class Liveness {
         long overdueMicros = tick.overdueMicros();
         onTick.run();
         if (!route.isWaitedOn()) {
-            pinged = null;
-            awaitsAnswer = false;
+            stop();
             return;
         }
         tick.setIn(QUIET_MICROS);

@@ -2,11 +2,9 @@ package org.tallystick.client.engine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
@@ -51,10 +49,10 @@ final class Outbox implements Traffic {
     private final Map<Integer, Lane> lanes = new HashMap<>(4);
 
     /** Lanes that may have a slice to cut, in the order of their turns. */
-    private final Set<Lane> ready = new LinkedHashSet<>(2);
+    private final Line<Lane> ready = new Line<>();
 
     /** Oldest first, which is also each lane's order. */
-    private final Set<Flight> flights = new LinkedHashSet<>(2);
+    private final Line<Flight> flights = new Line<>();
 
     private final Agenda.Chore pump;
     private final Agenda.Alarm pumpLater;
@@ -136,13 +134,12 @@ final class Outbox implements Traffic {
 
     private List<Flight> cut() {
         var fresh = new ArrayList<Flight>(1);
-        while (!ready.isEmpty() && !congestion.holdsBack(flights.size(), context.now())) {
-            Lane lane = ready.iterator().next();
+        for (Lane lane; (lane = ready.first()) != null && !congestion.holdsBack(flights.size(), context.now()); ) {
             int neededBytes = lane.nextCostBytes();
             if (neededBytes > MAX_IN_FLIGHT_BYTES - inFlightBytes) {
                 break;
             }
-            ready.remove(lane);
+            ready.leave(lane);
             if (neededBytes > 0) {
                 Flight flight = lane.cut(MAX_IN_FLIGHT_BYTES - inFlightBytes);
                 flight.waitingSinceMicros = context.now();
@@ -278,7 +275,7 @@ final class Outbox implements Traffic {
     }
 
     void onLanded(Flight flight, boolean isAcknowledged) {
-        flights.remove(flight);
+        flights.leave(flight);
         inFlightBytes -= flight.costBytes();
         if (isAcknowledged) {
             holdMicros = FIRST_HOLD_MICROS;
@@ -290,6 +287,8 @@ final class Outbox implements Traffic {
         }
         if (!ready.isEmpty()) {
             pump.request();
+        } else if (flights.isEmpty()) {
+            route.rest();
         }
     }
 
@@ -326,7 +325,9 @@ final class Outbox implements Traffic {
         if (!flights.isEmpty()) {
             return true;
         }
-        ready.removeIf(lane -> lane.queue.isEmpty());
+        for (Lane lane; (lane = ready.first()) != null && lane.queue.isEmpty(); ) {
+            ready.leave(lane);
+        }
         return !ready.isEmpty();
     }
 

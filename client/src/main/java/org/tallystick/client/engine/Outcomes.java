@@ -2,8 +2,6 @@ package org.tallystick.client.engine;
 
 import java.time.Duration;
 import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,7 @@ final class Outcomes {
     private final Agenda.Alarm expiry;
 
     /** The messages that the application has not heard about, oldest first. */
-    private final Set<Pending> untold = new LinkedHashSet<>(2);
+    private final Line<Pending> untold = new Line<>();
 
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;
@@ -41,7 +39,7 @@ final class Outcomes {
 
     /** False once the application has been told that it timed out. */
     boolean isWanted(Pending message) {
-        return untold.contains(message);
+        return message.isInLine;
     }
 
     void blame(String cause) {
@@ -51,7 +49,7 @@ final class Outcomes {
     void acknowledge(Pending message, Receipt receipt) {
         suspectedCause = null;
         release(message);
-        if (untold.remove(message)) {
+        if (untold.leave(message)) {
             context.complete(message.receipt, receipt);
         }
     }
@@ -72,7 +70,7 @@ final class Outcomes {
     }
 
     private void tell(Pending message, ClientException error) {
-        if (untold.remove(message)) {
+        if (untold.leave(message)) {
             context.fail(message.receipt, error);
         }
     }
@@ -88,8 +86,7 @@ final class Outcomes {
      * gap, and reusing the number would let a liar choose which message is logged. So only its future gives up.
      */
     private void expire() {
-        while (!untold.isEmpty()) {
-            Pending oldest = untold.iterator().next();
+        for (Pending oldest; (oldest = untold.first()) != null; ) {
             long leftMicros = oldest.acceptedAtMicros + timeoutMicros - context.now();
             if (leftMicros > 0) {
                 expiry.setIn(leftMicros);

@@ -9,7 +9,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 
 /** A message from the moment it is encoded, which any thread may do, until the engine lets go of it. */
-public final class Pending {
+public final class Pending extends Line.Item<Pending> {
     /** About what the objects around a record take, so that tiny records are bounded too. */
     private static final int OVERHEAD_BYTES = 256;
 

@@ -81,6 +81,13 @@ final class Route {
         }
     }
 
+    /** Call when a user stops waiting. Away from home the timer runs on, to lead the client back. */
+    void rest() {
+        if (current != null && current.member == context.home && !isWaitedOn()) {
+            liveness.stop();
+        }
+    }
+
     @Nullable
     Link current() {
         return current;
