@@ -44,6 +44,10 @@ final class Chore {
         }
     }
 
+    void onDone(long coveredBytes) {
+        doneBytes.accumulateAndGet(coveredBytes, Math::max);
+    }
+
     long behindBytes() {
         return totalBytes.getAsLong() - doneBytes.get();
     }
@@ -55,7 +59,7 @@ final class Chore {
         try {
             long covered = totalBytes.getAsLong();
             work.run();
-            doneBytes.accumulateAndGet(covered, Math::max);
+            onDone(covered);
         } catch (IOException | RuntimeException e) {
             failure.record(e);
         }

@@ -47,8 +47,8 @@ import org.tallystick.storage.state.Memory;
  * {@link #scrub} now and then, and to answer {@link #damage} with {@link #repair}.
  */
 public final class Store implements Journal, History, AutoCloseable {
-    /** Enough to be worth waking a thread, and little enough that a reader who applies it is not held up. */
-    private static final int APPLYING_DUE_BYTES = 128 * Limits.KIB;
+    /** Up to here {@link #afterSync} may apply the frames. Beyond it that would hold up the next sync. */
+    private static final int APPLYING_DUE_BYTES = Limits.MIB;
 
     private static final int APPLYING_LIMIT_BYTES = 32 * Limits.MIB;
 
@@ -161,6 +161,16 @@ public final class Store implements Journal, History, AutoCloseable {
         }
         reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
         failure.throwIfAny();
+    }
+
+    @Override
+    public void afterSync() {
+        long covered = journalBytes.get();
+        if (applying.behindBytes() < APPLYING_DUE_BYTES && memory.catchUpIfQuick()) {
+            applying.onDone(covered);
+        } else {
+            applying.schedule();
+        }
     }
 
     /** Call it about once a second. It also has the executor free space, which nothing else would on an idle node. */

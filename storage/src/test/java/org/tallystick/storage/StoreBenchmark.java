@@ -1,5 +1,6 @@
 package org.tallystick.storage;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
@@ -28,17 +29,18 @@ import org.tallystick.storage.device.Disk;
 
 /**
  * Not a test; {@code tools/store-bench} runs it. {@code write FOLDER BATCHES_PER_MS SECONDS [RETENTION_SECONDS]} appends
- * one-message batches of 1 KiB over 6,000 partitions once a millisecond, and dies without closing. {@code read FOLDER
+ * one-message batches of 1 KiB over 6,000 partitions every 3 ms, and dies without closing. {@code read FOLDER
  * THREADS SECONDS} times the restart, and then reads whole partitions.
  */
 public final class StoreBenchmark {
-    private static final int TOPICS = 400;
+    private static final int TOPICS = Integer.getInteger("topics", 400);
     private static final int PARTITIONS_PER_TOPIC = 15;
     private static final int PARTITIONS = TOPICS * PARTITIONS_PER_TOPIC;
     private static final int PUBLISHERS_PER_TOPIC = 38;
     private static final int LEADERS = 6;
-    private static final int PAYLOAD_BYTES = 1024;
-    private static final AtomicLong JOURNAL_SYNC_NANOS = new AtomicLong();
+    private static final int PACE_MILLIS = 3;
+    private static final int PAYLOAD_BYTES = Integer.getInteger("payload", 1024);
+
     private static final AtomicLong WRITTEN_BYTES = new AtomicLong();
 
     private StoreBenchmark() {}
@@ -59,7 +61,12 @@ public final class StoreBenchmark {
             Retention retention = args.length > 4
                     ? new Retention(1000 * Long.parseLong(args[4]), Retention.UNLIMITED)
                     : Retention.FOREVER;
-            write(store, folder, Integer.parseInt(args[2]), Integer.parseInt(args[3]) * 1000, retention);
+            write(
+                    store,
+                    folder,
+                    Integer.parseInt(args[2]) * PACE_MILLIS,
+                    Integer.parseInt(args[3]) * 1000 / PACE_MILLIS,
+                    retention);
         } else {
             read(store, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         }
@@ -69,17 +76,10 @@ public final class StoreBenchmark {
     private static Disk metered(Disk disk) {
         return (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("write")) {
+                    if (method.getName().startsWith("write")) {
                         WRITTEN_BYTES.addAndGet(((ByteBuffer) arguments[2]).remaining());
                     }
-                    if (!method.getName().equals("sync")
-                            || !arguments[0].toString().startsWith("journal")) {
-                        return method.invoke(disk, arguments);
-                    }
-                    long start = System.nanoTime();
-                    disk.sync((String) arguments[0]);
-                    JOURNAL_SYNC_NANOS.addAndGet(System.nanoTime() - start);
-                    return null;
+                    return method.invoke(disk, arguments);
                 });
     }
 
@@ -91,35 +91,55 @@ public final class StoreBenchmark {
                 .toList();
         long[] nanos = new long[appends];
         long start = System.nanoTime();
+        Usage warm = Usage.now();
+        int warmUp = appends / 2;
         for (int i = 0; i < appends; i++) {
             var records = new ArrayList<JournalRecord>();
             for (var leader : leaders) {
                 records.addAll(leader.take());
             }
-            LockSupport.parkNanos(start + i * 1_000_000L - System.nanoTime());
+            LockSupport.parkNanos(start + i * PACE_MILLIS * 1_000_000L - System.nanoTime());
+            warm = i == warmUp ? Usage.now() : warm;
             long before = System.nanoTime();
             store.appendAndSync(records);
             nanos[i] = System.nanoTime() - before;
-            if (retention.millis() < appends && (i + 1) % retention.millis() == 0) {
+            store.afterSync();
+            if (retention.millis() * 4 < (long) appends * PACE_MILLIS
+                    && (i + 1) % (retention.millis() / PACE_MILLIS) == 0) {
                 reportSpace(store, folder);
             }
         }
-        double batches = (double) appends * batchesPerAppend;
-        double seconds = (System.nanoTime() - start) / 1e9;
-        long backgroundNanos = Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().matches("(store|index)-.*"))
-                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
-                .sum();
-        Arrays.sort(nanos);
+        Usage end = Usage.now();
+        int measured = appends - warmUp;
+        double batches = (double) measured * batchesPerAppend;
+        Arrays.sort(nanos, warmUp, appends);
         System.out.printf(
-                "%.0f batches/s; append p50 %.2f, p99 %.2f, max %.1f ms; mean sync %.2f ms; background %.1f us a batch; wrote %.2f x the payload%n",
-                batches / seconds,
-                nanos[appends / 2] / 1e6,
-                nanos[appends * 99 / 100] / 1e6,
+                "second half: %.0f batches/s; append p50 %.2f, p99 %.2f, max %.1f ms; for each batch %.1f us appending, %.1f us in the background, %.0f bytes of garbage; wrote %.2f x the payload%n",
+                batches * 1e9 / (double) (end.nanos - warm.nanos),
+                nanos[warmUp + measured / 2] / 1e6,
+                nanos[warmUp + measured * 99 / 100] / 1e6,
                 nanos[appends - 1] / 1e6,
-                JOURNAL_SYNC_NANOS.doubleValue() / 1e6 / appends,
-                backgroundNanos / 1e3 / batches,
-                WRITTEN_BYTES.doubleValue() / batches / PAYLOAD_BYTES);
+                (end.appending - warm.appending) / 1e3 / batches,
+                (end.background - warm.background) / 1e3 / batches,
+                (double) (end.garbage - warm.garbage) / batches,
+                (double) (end.written - warm.written) / batches / PAYLOAD_BYTES);
+    }
+
+    /** What the calling thread and the store's own threads have used so far. */
+    private record Usage(long nanos, long appending, long background, long garbage, long written) {
+        static Usage now() {
+            var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+            long background = 0;
+            long garbage = threads.getCurrentThreadAllocatedBytes();
+            for (Thread thread : Thread.getAllStackTraces().keySet()) {
+                if (thread.getName().startsWith("store-")) {
+                    background += threads.getThreadCpuTime(thread.threadId());
+                    garbage += threads.getThreadAllocatedBytes(thread.threadId());
+                }
+            }
+            return new Usage(
+                    System.nanoTime(), threads.getCurrentThreadCpuTime(), background, garbage, WRITTEN_BYTES.get());
+        }
     }
 
     /** Makes one leader's bundles, a little ahead, with a clock that goes by the number of appends. */
@@ -131,10 +151,10 @@ public final class StoreBenchmark {
         byte[] payload = Samples.bytes(PAYLOAD_BYTES, random);
         Thread.ofVirtual().start(() -> {
             for (int turn = 0; ; turn++) {
-                traffic.clockMillis = turn;
+                traffic.clockMillis = (long) turn * PACE_MILLIS;
                 var bundle = new ArrayList<Batch>();
-                for (int i = 0; i < 2 && !retention.equals(Retention.FOREVER); i++) {
-                    traffic.checkpointIfDue(1 + (2 * turn + i) * LEADERS % PARTITIONS + leader)
+                for (int i = 0; i < 6 && !retention.equals(Retention.FOREVER); i++) {
+                    traffic.checkpointIfDue(1 + (6 * turn + i) * LEADERS % PARTITIONS + leader)
                             .ifPresent(bundle::add);
                 }
                 for (int i = (leader + turn) % LEADERS; i < batchesPerAppend; i += LEADERS) {

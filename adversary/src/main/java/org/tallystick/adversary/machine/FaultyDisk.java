@@ -33,6 +33,17 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
+    public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
+        unsynced.willWrite(file, position, bytes.remaining(), disk.size(file));
+        disk.writeInBulk(file, position, bytes);
+    }
+
+    @Override
+    public Reader openBulkReader() {
+        return disk.openBulkReader();
+    }
+
+    @Override
     public void sync(String file) throws IOException {
         dawdle();
         disk.sync(file);

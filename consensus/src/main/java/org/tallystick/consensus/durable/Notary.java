@@ -30,4 +30,9 @@ public final class Notary {
         }
         return envelopes;
     }
+
+    /** Call it once the envelopes are on their way. See {@link Journal#afterSync}. */
+    public void afterSeal() {
+        journal.afterSync();
+    }
 }

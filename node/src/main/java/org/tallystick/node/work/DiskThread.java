@@ -50,5 +50,6 @@ public final class DiskThread implements AutoCloseable {
         syncs.increment();
         envelopes.forEach(peers::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
+        notary.afterSeal();
     }
 }

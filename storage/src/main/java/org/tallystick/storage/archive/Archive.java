@@ -66,10 +66,10 @@ public final class Archive {
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<Arrival> arrivals) throws IOException {
-        var files = new Filing(disk, nextFile, arrivals, fileBytes);
-        nextFile += files.fileCount();
-        filing = files;
-        try {
+        try (Disk.Reader journal = disk.openBulkReader()) {
+            var files = new Filing(disk, journal, nextFile, arrivals, fileBytes);
+            nextFile += files.fileCount();
+            filing = files;
             for (HistoryFile file : files.finish()) {
                 adopt(file);
             }

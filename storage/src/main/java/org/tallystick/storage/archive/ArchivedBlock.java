@@ -18,8 +18,7 @@ import org.tallystick.storage.journal.Checksums;
 record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
     static void encode(Piece piece, ByteWriter out) {
         int from = out.size();
-        piece.batches().forEach(batch -> out.u32(batch.remaining()));
-        piece.writeTo(out);
+        piece.writeWithLengths(out);
         Checksums.append(out, from);
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -10,9 +11,9 @@ import org.tallystick.ledger.log.Retention;
  */
 public record Arrival(
         BlockStart start, int batchCount, int batchBytes, long lastTimeMillis, Retention retention, Source source) {
-    /** Gives the block's bytes, or throws {@link MalformedException} if they are damaged. */
+    /** Writes each batch's length, the batches and the certificate, or throws {@link MalformedException} if they are damaged. */
     public interface Source {
-        Piece read() throws IOException;
+        void writeTo(ByteWriter out, JournalCopier journal) throws IOException;
     }
 
     /**

@@ -10,13 +10,14 @@ import java.util.concurrent.FutureTask;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.Checksums;
 
 /** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
 final class Filing {
     private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
 
     /** @param fileBytes a file takes no more blocks once it has this much */
-    Filing(Disk disk, long firstNumber, List<Arrival> arrivals, int fileBytes) {
+    Filing(Disk disk, Disk.Reader journal, long firstNumber, List<Arrival> arrivals, int fileBytes) {
         var byClass = new TreeMap<Integer, List<Arrival>>();
         arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
                 .add(arrival));
@@ -27,7 +28,8 @@ final class Filing {
                 }
                 List<Arrival> contents = together.subList(from, to);
                 long number = firstNumber + files.size();
-                files.add(new FutureTask<>(() -> write(new HistoryFile.Writer(disk, number), contents)));
+                files.add(new FutureTask<>(
+                        () -> write(new HistoryFile.Writer(disk, number), contents, new JournalCopier(journal))));
             }
         }
     }
@@ -56,20 +58,22 @@ final class Filing {
         return written;
     }
 
-    private static HistoryFile write(HistoryFile.Writer file, List<Arrival> contents) throws IOException {
+    private static HistoryFile write(HistoryFile.Writer file, List<Arrival> contents, JournalCopier journal)
+            throws IOException {
         var bytes = new ByteWriter();
         var lifetime = new Lifetime(0, 0);
         for (Arrival arrival : contents) {
-            encode(arrival, bytes.clear());
+            encode(arrival, journal, bytes.clear());
             file.add(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
             lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
         }
         return file.seal(lifetime);
     }
 
-    private static void encode(Arrival arrival, ByteWriter out) throws IOException {
+    private static void encode(Arrival arrival, JournalCopier journal, ByteWriter out) throws IOException {
         try {
-            ArchivedBlock.encode(arrival.source().read(), out);
+            arrival.source().writeTo(out, journal);
+            Checksums.append(out, 0);
         } catch (MalformedException damaged) {
             // An empty block reads as damaged, so readers and the scrub report it until it is repaired.
             out.clear();

@@ -34,6 +34,12 @@ public record Piece(List<ByteBuffer> batches, ByteBuffer certificate) {
         copy(certificate, out);
     }
 
+    /** The same, after each batch's length. */
+    public void writeWithLengths(ByteWriter out) {
+        batches.forEach(batch -> out.u32(batch.remaining()));
+        writeTo(out);
+    }
+
     /** Hashes every batch, and checks the links up to the certificate. */
     public CertifiedRange decode() {
         var range = new CertifiedRange(

@@ -23,6 +23,14 @@ public interface Disk extends Closeable {
     /** The store's writes start and end at multiples of this. */
     int SECTOR_BYTES = 512;
 
+    /** Reads as {@link Disk#read} does. Thread-safe. */
+    interface Reader extends AutoCloseable {
+        void read(String file, long position, ByteBuffer into) throws IOException;
+
+        @Override
+        default void close() {}
+    }
+
     /** The names of the files, in any order. */
     List<String> list() throws IOException;
 
@@ -36,6 +44,16 @@ public interface Disk extends Closeable {
 
     /** Writes all that remains in the buffer. The position is at most the file's size. */
     void write(String file, long position, ByteBuffer bytes) throws IOException;
+
+    /** Like {@link #write}, for much data that will not be read soon. It should not pile up and hold up other syncs. */
+    default void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
+        write(file, position, bytes);
+    }
+
+    /** For very many small reads from a few files, of bytes that were written before it was opened. */
+    default Reader openBulkReader() {
+        return this::read;
+    }
 
     /** Shortens a file. It is durable after the next {@link #sync}. */
     void truncate(String file, long size) throws IOException;

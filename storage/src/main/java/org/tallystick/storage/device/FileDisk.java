@@ -2,6 +2,7 @@ package org.tallystick.storage.device;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,16 +39,22 @@ public final class FileDisk implements Disk {
     /** A file stays here until it is renamed or deleted. Those are the journal's few segments, and drafts. */
     private final Map<String, FileChannel> writers = new ConcurrentHashMap<>();
 
+    private final Map<String, FileChannel> directWriters = new ConcurrentHashMap<>();
+
+    /** What direct I/O must be aligned to, or 0 once the file system has refused it. */
+    private volatile long directBlockBytes;
+
     private volatile boolean isClosed;
 
-    private FileDisk(Path folder, FolderLock lock) {
+    private FileDisk(Path folder, long blockBytes, FolderLock lock) {
+        this.directBlockBytes = blockBytes;
         this.folder = folder;
         this.lock = lock;
     }
 
     public static FileDisk open(Path folder) throws IOException {
         createDurably(folder.toAbsolutePath());
-        return new FileDisk(folder, FolderLock.acquire(folder));
+        return new FileDisk(folder, Files.getFileStore(folder).getBlockSize(), FolderLock.acquire(folder));
     }
 
     @Override
@@ -94,7 +101,29 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(String file, long position, ByteBuffer bytes) throws IOException {
-        FileChannel channel = writerOf(file);
+        write(writerOf(file), position, bytes);
+    }
+
+    /** Direct I/O takes no fresh pages of memory, and leaves nothing for the kernel to write back in one burst. */
+    @Override
+    public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
+        long block = directBlockBytes;
+        FileChannel direct =
+                block > 0 && position % block == 0 && bytes.remaining() % block == 0 ? directWriterOf(file) : null;
+        if (direct != null) {
+            write(direct, position, bytes);
+        } else {
+            write(file, position, bytes);
+            sync(file);
+        }
+    }
+
+    @Override
+    public Reader openBulkReader() {
+        return new MappedFiles(folder);
+    }
+
+    private static void write(FileChannel channel, long position, ByteBuffer bytes) throws IOException {
         for (long next = position; bytes.hasRemaining(); ) {
             int count = channel.write(nextPiece(bytes), next);
             bytes.position(bytes.position() + count);
@@ -149,8 +178,10 @@ public final class FileDisk implements Disk {
         isClosed = true;
         try (lock) {
             readers.invalidateAll();
-            for (String file : writers.keySet()) {
-                closeWriter(file);
+            for (var channels : List.of(writers, directWriters)) {
+                for (String file : channels.keySet()) {
+                    closeWriter(file);
+                }
             }
         }
     }
@@ -184,6 +215,21 @@ public final class FileDisk implements Disk {
         return writer;
     }
 
+    private @Nullable FileChannel directWriterOf(String file) throws IOException {
+        requireOpen();
+        FileChannel writer = directWriters.get(file);
+        if (writer == null) {
+            try {
+                writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+                directWriters.put(file, writer);
+            } catch (IOException | UnsupportedOperationException refused) {
+                // If the file itself is at fault, the ordinary write says so.
+                directBlockBytes = 0;
+            }
+        }
+        return writer;
+    }
+
     private void requireOpen() throws IOException {
         if (isClosed) {
             throw new IOException("the data folder is closed");
@@ -191,9 +237,11 @@ public final class FileDisk implements Disk {
     }
 
     private void closeWriter(String file) throws IOException {
-        FileChannel writer = writers.remove(file);
-        if (writer != null) {
-            writer.close();
+        for (var channels : List.of(writers, directWriters)) {
+            FileChannel writer = channels.remove(file);
+            if (writer != null) {
+                writer.close();
+            }
         }
     }
 

@@ -2,7 +2,6 @@ package org.tallystick.storage.device;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -16,18 +15,17 @@ import org.tallystick.ledger.log.Limits;
 public final class SealedFile {
     private static final String DRAFT_PREFIX = "draft-";
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
-    private static final int WRITE_BYTES = Limits.MIB;
 
-    /** Small syncs along the way, because one large write-back would hold up the journal's. */
-    private static final int SYNC_BYTES = 4 * Limits.MIB;
+    /** A journal's sync may have to wait for one such write, so it is no longer than the disk needs for its full speed. */
+    private static final int WRITE_BYTES = 512 * Limits.KIB;
 
     private final Disk disk;
     private final String name;
     private final String draft;
-    private final ByteWriter pending = new ByteWriter();
+    private final ByteWriter part = new ByteWriter();
     private final CRC32C footerChecksum = new CRC32C();
     private int writtenBytes;
-    private int syncedBytes;
+    private ByteBuffer pending = ByteBuffer.allocate(Disk.SECTOR_BYTES);
     private int footerBytes;
 
     public SealedFile(Disk disk, String name) throws IOException {
@@ -66,46 +64,48 @@ public final class SealedFile {
     }
 
     public int position() {
-        return Math.addExact(writtenBytes, pending.size());
+        return Math.addExact(writtenBytes, pending.position());
     }
 
     /** Adds to the body, which must be complete before the footer begins. */
     public void append(ByteWriter bytes) throws IOException {
-        pending.raw(bytes.array(), 0, bytes.size());
-        if (pending.size() >= WRITE_BYTES) {
-            writeWholeSectors();
-        }
+        append(bytes.array(), bytes.size());
     }
 
-    public void appendToFooter(Encodable part) throws IOException {
-        var bytes = new ByteWriter(Limits.KIB).put(part);
-        footerChecksum.update(bytes.array(), 0, bytes.size());
-        footerBytes += bytes.size();
-        append(bytes);
+    public void appendToFooter(Encodable next) throws IOException {
+        part.clear().put(next);
+        footerChecksum.update(part.array(), 0, part.size());
+        footerBytes += part.size();
+        append(part);
     }
 
     public void seal() throws IOException {
-        var trailer = ByteBuffer.allocate(TRAILER_BYTES)
+        int padding = Math.floorMod(-position() - TRAILER_BYTES, Disk.SECTOR_BYTES);
+        var end = ByteBuffer.allocate(padding + TRAILER_BYTES)
+                .position(padding)
                 .putInt(position() - footerBytes)
                 .putInt(footerBytes)
                 .putInt((int) footerChecksum.getValue());
-        pending.raw(new byte[Math.floorMod(-pending.size() - TRAILER_BYTES, Disk.SECTOR_BYTES)])
-                .raw(trailer.array());
-        writeWholeSectors();
+        append(end.array(), end.capacity());
+        disk.write(draft, writtenBytes, pending.flip());
         disk.sync(draft);
         disk.rename(draft, name);
         disk.syncFolder();
     }
 
-    private void writeWholeSectors() throws IOException {
-        int length = pending.size() - pending.size() % Disk.SECTOR_BYTES;
-        disk.write(draft, writtenBytes, ByteBuffer.wrap(pending.array(), 0, length));
-        writtenBytes += length;
-        byte[] rest = Arrays.copyOfRange(pending.array(), length, pending.size());
-        pending.clear().raw(rest);
-        if (writtenBytes - syncedBytes >= SYNC_BYTES) {
-            disk.sync(draft);
-            syncedBytes = writtenBytes;
+    private void append(byte[] bytes, int length) throws IOException {
+        for (int from = 0; from < length; ) {
+            if (pending.position() == WRITE_BYTES) {
+                disk.writeInBulk(draft, writtenBytes, pending.flip());
+                writtenBytes += WRITE_BYTES;
+                pending.clear();
+            } else if (!pending.hasRemaining()) {
+                pending = ByteBuffer.allocate(Math.min(WRITE_BYTES, 8 * pending.capacity()))
+                        .put(pending.flip());
+            }
+            int count = Math.min(length - from, pending.remaining());
+            pending.put(bytes, from, count);
+            from += count;
         }
     }
 }

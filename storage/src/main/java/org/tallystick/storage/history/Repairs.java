@@ -55,7 +55,7 @@ public final class Repairs {
                     range.sizeBytes(),
                     range.last().header().timeMillis(),
                     memory.retention(partition),
-                    () -> Piece.of(range))));
+                    (out, _) -> Piece.of(range).writeWithLengths(out))));
         }
         // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);

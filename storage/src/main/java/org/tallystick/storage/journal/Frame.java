@@ -9,7 +9,11 @@ import org.tallystick.consensus.durable.JournalRecord;
  * @param bounds where each record starts, counted from the frame's start, and then where the last one ends
  */
 public record Frame(FrameHeader header, List<JournalRecord> records, int[] bounds) {
+    public long positionOf(int record) {
+        return header.position() + bounds[record];
+    }
+
     public Extent extentOf(int record) {
-        return new Extent(header.position() + bounds[record], bounds[record + 1] - bounds[record]);
+        return new Extent(positionOf(record), bounds[record + 1] - bounds[record]);
     }
 }

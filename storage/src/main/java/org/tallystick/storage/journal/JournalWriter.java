@@ -119,6 +119,6 @@ public final class JournalWriter {
                 buffer.size(),
                 Checksums.of(buffer.array(), FrameHeader.BYTES, bodyBytes));
         System.arraycopy(header.seal(salt), 0, buffer.array(), 0, FrameHeader.BYTES);
-        return new Frame(header, List.copyOf(records), bounds);
+        return new Frame(header, records, bounds);
     }
 }

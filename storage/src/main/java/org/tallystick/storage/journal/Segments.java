@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
 
@@ -11,10 +12,20 @@ import org.tallystick.storage.device.NumberedFiles;
 public final class Segments {
     private static final NumberedFiles NAMES = new NumberedFiles("journal-", 10);
 
+    private record Name(int segment, String text) {}
+
+    /** A checkpoint asks for a name with every batch. Shared without locks: a lost entry is only made again. */
+    private static final @Nullable Name[] RECENT = new Name[32];
+
     private Segments() {}
 
     public static String name(int segment) {
-        return NAMES.name(segment);
+        Name known = RECENT[segment & (RECENT.length - 1)];
+        if (known == null || known.segment != segment) {
+            known = new Name(segment, NAMES.name(segment));
+            RECENT[segment & (RECENT.length - 1)] = known;
+        }
+        return known.text;
     }
 
     public static long position(int segment, int offset) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.ledger.codec.ByteReader;
@@ -26,7 +25,11 @@ final class CertifiedLog {
     /** Oldest first. */
     private final List<GrowingBlock> recent = new ArrayList<>(2);
 
-    private volatile LogBounds bounds;
+    /** As of the last checkpoint or jump, so its head is out of date. */
+    private volatile LogBounds trim;
+
+    private ChainHead head;
+    private long height;
     private LogSummary summary;
     private SequenceTable sequences;
     private @Nullable GrowingBlock open;
@@ -50,14 +53,32 @@ final class CertifiedLog {
     }
 
     CertifiedLog(Image image) {
-        bounds = image.bounds();
+        setBounds(image.bounds());
         summary = image.summary();
         sequences = image.sequences();
     }
 
     /** The one method that needs no lock. */
+    long startHeight() {
+        return trim.start().height();
+    }
+
     LogBounds bounds() {
-        return bounds;
+        return trim.withHead(head);
+    }
+
+    ChainHead head() {
+        return head;
+    }
+
+    long height() {
+        return height;
+    }
+
+    private void setBounds(LogBounds bounds) {
+        trim = bounds;
+        head = bounds.head();
+        height = head.height();
     }
 
     LogSummary summary() {
@@ -68,37 +89,38 @@ final class CertifiedLog {
         return sequences;
     }
 
-    void append(
-            List<HeldBatch> chain,
-            LockProof certificate,
-            Extent record,
-            Retention retention,
-            PublisherNumbers publishers,
-            int blockBytes) {
+    /** Notes where a certified chain lies. Each of its batches must then go to {@link #append}. */
+    void beginChain(HeldBatch[] chain, LockProof certificate, Extent record, int blockBytes) {
         if (isShared) {
             summary = summary.copy();
             sequences = sequences.copy();
             isShared = false;
         }
-        if (open == null
-                || !open.hasRoomFor(chain, Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()))) {
+        if (open == null || !open.hasRoomFor(chain)) {
+            if (open != null) {
+                open.close();
+            }
             open = new GrowingBlock(
-                    sequences.blockStart(bounds.head(), bounds.skippedTo(), summary.history()), certificate);
+                    sequences.blockStart(head, trim.skippedTo(), summary.history()),
+                    Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()),
+                    certificate);
             recent.add(open);
         }
         open.add(chain, certificate, record);
-        LogBounds next = bounds;
-        for (HeldBatch link : chain) {
-            Batch batch = link.batch();
-            summary.add(batch, retention, _ -> {});
-            for (Slice slice : batch.slices()) {
-                SliceHeader header = slice.header();
-                sequences.put(
-                        publishers.assign(header.publisher()), header.session(), header.nextSequence(), batch.height());
-            }
-            next = next.after(batch);
+    }
+
+    void append(Batch batch, Retention retention, PublisherNumbers publishers) {
+        summary.add(batch, retention, _ -> {});
+        head = batch.head();
+        height++;
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader header = slices.get(i).header();
+            sequences.put(publishers.assign(header.publisher()), header.session(), header.nextSequence(), height);
         }
-        bounds = next;
+        if (batch.checkpoint() != null) {
+            trim = trim.after(batch);
+        }
     }
 
     void skipTo(LogStart start, PublisherNumbers publishers) {
@@ -112,37 +134,40 @@ final class CertifiedLog {
                         sequences.put(publishers.assign(entry.publisher()), entry.session(), entry.nextSequence(), 0));
         recent.clear();
         open = null;
-        bounds = LogBounds.at(start);
+        setBounds(LogBounds.at(start));
     }
 
     @Nullable
-    GrowingBlock recentBlockHolding(long height) {
-        if (recent.isEmpty() || height > recent.getLast().lastHeight()) {
+    GrowingBlock recentBlockHolding(long wanted) {
+        if (recent.isEmpty() || wanted > recent.getLast().lastHeight()) {
             return null;
         }
         int low = 0;
         for (int high = recent.size() - 1; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (recent.get(middle).lastHeight() < height) {
+            if (recent.get(middle).lastHeight() < wanted) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return recent.get(low).holds(height) ? recent.get(low) : null;
+        return recent.get(low).holds(wanted) ? recent.get(low) : null;
     }
 
     /** Closes the recent blocks, and passes on those that are not trimmed already. */
-    Image takeImage(Consumer<GrowingBlock> toArchive) {
-        recent.stream()
-                .filter(block -> block.lastHeight() > bounds.start().height())
-                .forEachOrdered(toArchive);
+    Image takeImage(List<GrowingBlock> toArchive) {
+        LogBounds bounds = bounds();
+        for (GrowingBlock block : recent) {
+            if (block.lastHeight() > bounds.start().height()) {
+                toArchive.add(block);
+            }
+        }
         open = null;
         isShared = true;
         return new Image(bounds, summary, sequences);
     }
 
-    void onArchivedUpTo(long height) {
-        recent.removeIf(block -> block.lastHeight() <= height);
+    void onArchivedUpTo(long archived) {
+        recent.removeIf(block -> block.lastHeight() <= archived);
     }
 }

@@ -2,7 +2,6 @@ package org.tallystick.storage.state;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -14,54 +13,63 @@ import org.tallystick.storage.journal.Extent;
 /** Gathers a partition's newest certified batches while they lie scattered in the journal. */
 final class GrowingBlock {
     private final BlockStart start;
-    private final Map<Long, Batch> carried = new HashMap<>();
-    private long[] places = new long[2 * JournalBlock.FIELDS];
+    private final long parentHeight;
+    private final long targetBytes;
+    private Map<Long, Batch> carried = Map.of();
+    private long[] places = new long[8 * JournalBlock.FIELDS];
     private int count;
     private long batchBytes;
     private long lastTimeMillis;
     private LockProof certificate;
 
-    GrowingBlock(BlockStart start, LockProof certificate) {
+    GrowingBlock(BlockStart start, long targetBytes, LockProof certificate) {
         this.start = start;
+        this.parentHeight = start.parent().height();
+        this.targetBytes = targetBytes;
         this.certificate = certificate;
     }
 
-    boolean hasRoomFor(List<HeldBatch> chain, long targetBytes) {
+    boolean hasRoomFor(HeldBatch[] chain) {
         long bytes = batchBytes;
         for (HeldBatch link : chain) {
-            bytes += link.batch().sizeBytes();
+            bytes += link.batch.sizeBytes();
         }
-        return count + chain.size() <= Limits.MAX_RANGE_BATCHES && bytes <= targetBytes;
+        return count + chain.length <= Limits.MAX_RANGE_BATCHES && bytes <= targetBytes;
     }
 
     /** @param record where the proof lies, which certifies the last of the chain */
-    void add(List<HeldBatch> chain, LockProof proof, Extent record) {
-        for (HeldBatch link : chain) {
+    void add(HeldBatch[] chain, LockProof proof, Extent record) {
+        for (int i = 0; i < chain.length; i++) {
             int at = count++ * JournalBlock.FIELDS;
             if (at == places.length) {
                 places = Arrays.copyOf(places, 2 * at);
             }
-            Batch batch = link.batch();
-            if (link.extent() == null) {
+            Batch batch = chain[i].batch;
+            if (chain[i].position == HeldBatch.NOWHERE) {
+                carried = carried.isEmpty() ? new HashMap<>() : carried;
                 carried.put(batch.height(), batch);
             }
-            places[at + JournalBlock.BATCH_POSITION] =
-                    link.extent() == null ? 0 : link.extent().position();
+            places[at + JournalBlock.BATCH_POSITION] = chain[i].position;
             places[at + JournalBlock.CERTIFICATE_POSITION] = record.position();
-            places[at + JournalBlock.LENGTHS] = (long) batch.sizeBytes() << 32
-                    | (batch.height() == proof.leaf().height() ? record.length() : 0);
+            places[at + JournalBlock.LENGTHS] =
+                    (long) batch.sizeBytes() << 32 | (i == chain.length - 1 ? record.length() : 0);
             batchBytes += batch.sizeBytes();
             lastTimeMillis = batch.header().timeMillis();
         }
         certificate = proof;
     }
 
+    /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the checkpoint. */
+    void close() {
+        var _ = certificate.cut();
+    }
+
     boolean holds(long height) {
-        return height > start.parent().height() && height <= lastHeight();
+        return height > parentHeight && height <= lastHeight();
     }
 
     long lastHeight() {
-        return start.parent().height() + count;
+        return parentHeight + count;
     }
 
     /** The block as it is now, for use outside the state's lock. */
@@ -70,6 +78,6 @@ final class GrowingBlock {
     }
 
     Arrival arrival(RecordReader records, Retention retention) {
-        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records)::readAll);
+        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records)::writeTo);
     }
 }

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.JournalCopier;
 import org.tallystick.storage.archive.Piece;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.RecordCodec;
@@ -59,6 +62,24 @@ record JournalBlock(
                 : records.certificate(
                         new Extent(field(last, CERTIFICATE_POSITION), certificateLength(last)), batches.getLast());
         return new Piece(batches, ByteBuffer.wrap(certificate.encode()));
+    }
+
+    /** Writes what {@link Arrival.Source} asks for, and makes no object for a batch. */
+    void writeTo(ByteWriter out, JournalCopier journal) throws IOException {
+        long first = firstHeight();
+        long last = lastHeight();
+        for (long height = first; height <= last; height++) {
+            out.u32(batchBytes(height));
+        }
+        for (long height = first; height <= last; height++) {
+            long position = field(height, BATCH_POSITION);
+            if (position == HeldBatch.NOWHERE) {
+                out.put(Objects.requireNonNull(carried.get(height)));
+            } else {
+                journal.copy(position, batchBytes(height), partition(), height, out);
+            }
+        }
+        out.put(lastCertificate.cut());
     }
 
     @Override

@@ -2,11 +2,13 @@ package org.tallystick.storage.state;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -27,7 +29,7 @@ import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
 
-/** The sum of the frames applied so far. Callers hold its monitor, except to read the volatile fields and a log's bounds. */
+/** The sum of the frames applied so far. Callers hold {@link Memory}'s lock, except to read the volatile fields and a log's trim point. */
 final class JournalState {
     final PublisherNumbers publishers = new PublisherNumbers();
     final Map<Integer, PartitionState> partitions = new ConcurrentHashMap<>();
@@ -41,6 +43,9 @@ final class JournalState {
     private final int blockBytes;
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
     private final List<Batch> governance = new ArrayList<>();
+    /** By the low bits of the number, in front of the map: a batch comes by five times. */
+    private @Nullable PartitionState[] recent = new PartitionState[16];
+
     private FrameHeader lastFrame;
     private long counter;
     private boolean hasAmnesia;
@@ -68,66 +73,82 @@ final class JournalState {
     }
 
     void apply(Frame frame) {
-        for (int i = 0; i < frame.records().size(); i++) {
-            switch (frame.records().get(i)) {
-                case JournalRecord.Held(Batch batch) ->
-                    partition(batch.partition()).hold(batch, frame.extentOf(i));
-                case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
-                case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
-                case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> prove(quorum, indexes, frame.extentOf(i));
-                case JournalRecord.Adopted(QuorumProof proof) ->
-                    prove(proof.phase(), LockProof.of(proof), frame.extentOf(i));
-                case JournalRecord.Skipped(LogStart start) -> skip(start);
-                case JournalRecord.View view -> {
-                    PartitionState partition = partition(view.partition());
-                    partition.view = view.view();
-                    partition.askedView = view.askedView();
-                }
-                case JournalRecord.Counter(long value) -> counter = value;
-                case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
-                case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
+        List<JournalRecord> records = frame.records();
+        for (int i = 0; i < records.size(); i++) {
+            // Plain tests for the frequent kinds: a switch on types is slow until it has been fully compiled.
+            JournalRecord record = records.get(i);
+            if (record instanceof JournalRecord.Held(Batch batch)) {
+                partition(batch.partition()).hold(batch, frame.positionOf(i));
+            } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
+                partition(leaf.partition()).prepared = leaf;
+            } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
+                partition(leaf.partition()).committed = leaf;
+            } else {
+                apply(record, frame.extentOf(i));
             }
         }
         lastFrame = frame.header();
     }
 
-    private void prove(Quorum quorum, BitSet indexes, Extent record) {
-        for (int next = indexes.nextSetBit(0); next >= 0; next = indexes.nextSetBit(next + 1)) {
-            int index = next;
-            prove(
-                    quorum.phase(),
-                    new LockProof(quorum.bundle().leaves().get(index), () -> quorum.proofOf(index)),
-                    record);
+    private void apply(JournalRecord record, Extent extent) {
+        switch (record) {
+            case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> prove(quorum, indexes, extent);
+            case JournalRecord.Adopted(QuorumProof proof) ->
+                prove(proof.phase(), proof.leaf(), new LockProof(proof), extent);
+            case JournalRecord.Skipped(LogStart start) -> skip(start);
+            case JournalRecord.View view -> {
+                PartitionState partition = partition(view.partition());
+                partition.view = view.view();
+                partition.askedView = view.askedView();
+            }
+            case JournalRecord.Counter(long value) -> counter = value;
+            case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
+            case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
+            case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
+                throw new AssertionError();
         }
     }
 
-    private void prove(Phase phase, LockProof proof, Extent record) {
-        int id = proof.leaf().partition();
-        PartitionState partition = partition(id);
-        partition.offerLock(proof);
-        List<HeldBatch> chain = phase == Phase.ATTEST ? partition.chainTo(proof.leaf()) : List.of();
-        if (chain.isEmpty()) {
-            return;
+    private void prove(Quorum quorum, BitSet indexes, Extent record) {
+        List<Leaf> leaves = quorum.bundle().leaves();
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            prove(quorum.phase(), leaves.get(index), new LockProof(quorum, index), record);
         }
-        Snapshot startBefore = partition.log.summary().start();
-        partition.log.append(chain, proof, record, catalog.retentionOf(id), publishers, blockBytes);
-        partition.dropSettled();
-        for (HeldBatch link : chain) {
-            if (link.batch().checkpoint() != null) {
-                newestCheckpointMillis =
-                        Math.max(newestCheckpointMillis, link.batch().header().timeMillis());
+    }
+
+    private void prove(Phase phase, Leaf leaf, LockProof proof, Extent record) {
+        PartitionState partition = partition(leaf.partition());
+        partition.offerLock(leaf, proof);
+        HeldBatch[] chain = phase == Phase.ATTEST ? partition.chainTo(leaf) : null;
+        if (chain != null) {
+            partition.log.beginChain(chain, proof, record, blockBytes);
+            for (HeldBatch link : chain) {
+                certify(partition, link.batch);
             }
-            if (id == Catalog.GOVERNANCE_PARTITION) {
-                govern(link.batch());
-            }
+            partition.dropSettled();
         }
-        noteTrim(startBefore, partition);
+    }
+
+    private void certify(PartitionState partition, Batch batch) {
+        if (batch.checkpoint() == null) {
+            // Retention matters to checkpoints only, so it is not looked up.
+            partition.log.append(batch, Retention.FOREVER, publishers);
+        } else {
+            Snapshot startBefore = partition.log.summary().start();
+            partition.log.append(batch, catalog.retentionOf(partition.id), publishers);
+            newestCheckpointMillis =
+                    Math.max(newestCheckpointMillis, batch.header().timeMillis());
+            noteTrim(startBefore, partition);
+        }
+        if (partition.id == Catalog.GOVERNANCE_PARTITION) {
+            govern(batch);
+        }
     }
 
     private void skip(LogStart start) {
         int id = start.snapshot().head().partition();
         PartitionState partition = partition(id);
-        if (start.snapshot().height() > partition.height() && id != Catalog.GOVERNANCE_PARTITION) {
+        if (start.snapshot().height() > partition.log.height() && id != Catalog.GOVERNANCE_PARTITION) {
             Snapshot startBefore = partition.log.summary().start();
             partition.log.skipTo(start, publishers);
             partition.dropSettled();
@@ -135,7 +156,7 @@ final class JournalState {
         }
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the monitor writes.
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
     private void noteTrim(Snapshot startBefore, PartitionState partition) {
         long bytes = partition.log.summary().start().totalBytes() - startBefore.totalBytes();
         if (bytes > 0) {
@@ -149,23 +170,40 @@ final class JournalState {
     }
 
     private PartitionState partition(int id) {
-        PartitionState known = partitions.get(id);
-        if (known == null) {
-            known = new PartitionState(PartitionImage.empty(genesis(id)));
-            partitions.put(id, known);
+        PartitionState known = recent[id & (recent.length - 1)];
+        return known != null && known.id == id ? known : lookUpOrAdd(id);
+    }
+
+    private PartitionState lookUpOrAdd(int id) {
+        PartitionState known =
+                partitions.computeIfAbsent(id, _ -> new PartitionState(PartitionImage.empty(genesis(id))));
+        if (recent.length < 2 * partitions.size()) {
+            recent = new PartitionState[2 * recent.length];
         }
+        recent[id & (recent.length - 1)] = known;
         return known;
     }
 
     /** It is quick: tables are shared until they next change, and the encoding is left for later, outside the lock. */
     StateImage takeImage(BiConsumer<GrowingBlock, Retention> toArchive) {
         var images = new ArrayList<PartitionImage>(partitions.size());
-        new TreeMap<>(partitions)
-                .forEach((id, partition) ->
-                        images.add(partition.takeImage(block -> toArchive.accept(block, catalog.retentionOf(id)))));
+        var blocks = new ArrayList<GrowingBlock>();
+        for (PartitionState partition : inOrder()) {
+            images.add(partition.takeImage(blocks));
+            for (GrowingBlock block : blocks) {
+                toArchive.accept(block, catalog.retentionOf(partition.id));
+            }
+            blocks.clear();
+        }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
         return new StateImage(header, publishers.all(), List.copyOf(governance), images);
+    }
+
+    private List<PartitionState> inOrder() {
+        var sorted = new ArrayList<>(partitions.values());
+        sorted.sort(Comparator.comparingInt(partition -> partition.id));
+        return sorted;
     }
 
     RecoveredState recovered() {
@@ -174,9 +212,8 @@ final class JournalState {
                 hasAmnesia,
                 List.copyOf(witnessed.values()),
                 List.copyOf(governance),
-                new TreeMap<>(partitions)
-                        .values().stream()
-                                .map(partition -> partition.recovered(publishers))
-                                .toList());
+                inOrder().stream()
+                        .map(partition -> partition.recovered(publishers))
+                        .toList());
     }
 }

@@ -1,31 +1,32 @@
 package org.tallystick.storage.state;
 
-import java.util.function.Supplier;
-import org.tallystick.ledger.proof.Leaf;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** A partition's lock. Most are replaced before anyone asks for their proof, so it is cut only on demand. */
 final class LockProof {
-    private final Leaf leaf;
-    private volatile Supplier<QuorumProof> source;
+    private final int index;
+    private @Nullable Quorum quorum;
+    private @Nullable QuorumProof proof;
 
-    LockProof(Leaf leaf, Supplier<QuorumProof> source) {
-        this.leaf = leaf;
-        this.source = source;
+    LockProof(Quorum quorum, int index) {
+        this.quorum = quorum;
+        this.index = index;
     }
 
-    static LockProof of(QuorumProof proof) {
-        return new LockProof(proof.leaf(), () -> proof);
-    }
-
-    Leaf leaf() {
-        return leaf;
+    LockProof(QuorumProof proof) {
+        this.proof = proof;
+        this.index = 0;
     }
 
     /** Also lets go of the bundle, which an idle partition would otherwise keep in memory for ever. */
-    QuorumProof cut() {
-        QuorumProof proof = source.get();
-        source = () -> proof;
-        return proof;
+    synchronized QuorumProof cut() {
+        if (quorum != null) {
+            proof = quorum.proofOf(index);
+            quorum = null;
+        }
+        return Objects.requireNonNull(proof);
     }
 }

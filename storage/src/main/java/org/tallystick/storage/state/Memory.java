@@ -7,7 +7,10 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -25,6 +28,8 @@ import org.tallystick.storage.journal.FrameHeader;
  * applies the queue, so answers are never stale and the appending thread never waits for a reader.
  */
 public final class Memory implements TrimPoints {
+    private static final int QUICK_FRAMES = 2;
+
     private final JournalState state;
     private final RecordReader records;
     private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
@@ -32,6 +37,7 @@ public final class Memory implements TrimPoints {
     /** Unlike the queue's length, it counts a frame that is being applied. */
     private final AtomicInteger unapplied = new AtomicInteger();
 
+    private final ReentrantLock lock = new ReentrantLock();
     private final Object checkpointing = new Object();
     private volatile FrameHeader saved;
     private boolean isSaveUnfinished;
@@ -55,11 +61,37 @@ public final class Memory implements TrimPoints {
         if (unapplied.get() == 0) {
             return;
         }
-        synchronized (state) {
-            for (Frame frame = queue.poll(); frame != null; frame = queue.poll()) {
-                state.apply(frame);
+        lock.lock();
+        applyAndUnlock();
+    }
+
+    /** Like {@link #catchUp}, but only if there is little to do and nobody is in the way. Returns whether it did. */
+    public boolean catchUpIfQuick() {
+        if (unapplied.get() > QUICK_FRAMES || !lock.tryLock()) {
+            return false;
+        }
+        applyAndUnlock();
+        return true;
+    }
+
+    private void applyAndUnlock() {
+        try {
+            // No more than were there at the start, or a fast appender would keep a reader here.
+            for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {
+                state.apply(queue.remove());
                 unapplied.decrementAndGet();
             }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private <T extends @Nullable Object> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -76,22 +108,26 @@ public final class Memory implements TrimPoints {
             }
             catchUp();
             var arrivals = new ArrayList<Arrival>();
-            StateImage image;
-            synchronized (state) {
-                if (state.lastFrame().equals(saved)) {
-                    return;
-                }
-                image = state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention)));
+            StateImage image = locked(() -> state.lastFrame().equals(saved)
+                    ? null
+                    : state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention))));
+            if (image == null) {
+                return;
             }
             isSaveUnfinished = true;
             archive.add(arrivals);
             // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;
-            synchronized (state) {
-                image.partitions.forEach(partition -> partitionOf(partition.partition())
-                        .log
-                        .onArchivedUpTo(partition.log().bounds().head().height()));
+            lock.lock();
+            try {
+                for (PartitionImage partition : image.partitions) {
+                    partitionOf(partition.partition())
+                            .log
+                            .onArchivedUpTo(partition.log().bounds().head().height());
+                }
+            } finally {
+                lock.unlock();
             }
             saved = image.lastFrame();
         }
@@ -99,22 +135,20 @@ public final class Memory implements TrimPoints {
 
     public RecoveredState recovered() {
         catchUp();
-        synchronized (state) {
-            return state.recovered();
-        }
+        return locked(() -> state.recovered());
     }
 
     public LogBounds bounds(int partition) {
         catchUp();
         PartitionState known = state.partitions.get(partition);
-        return known == null ? LogBounds.empty(state.genesis(Math.max(0, partition))) : known.log.bounds();
+        return known == null ? LogBounds.empty(state.genesis(Math.max(0, partition))) : locked(known.log::bounds);
     }
 
     /** As of the frames applied so far, which is never ahead of the disk. */
     @Override
     public long startHeight(int partition) {
         PartitionState known = state.partitions.get(partition);
-        return known == null ? 0 : known.log.bounds().start().height();
+        return known == null ? 0 : known.log.startHeight();
     }
 
     @Override
@@ -135,45 +169,39 @@ public final class Memory implements TrimPoints {
 
     /** A block leaves memory only once the archive has it. Like the rest below, this follows a look at the bounds. */
     public Optional<Block> recentBlockHolding(int partition, long height) {
-        synchronized (state) {
-            return Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height))
-                    .map(block -> block.view(records));
-        }
+        return locked(() -> Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height))
+                .map(block -> block.view(records)));
     }
 
     public Optional<Publisher> publisher(int partition, PublisherId publisher) {
-        synchronized (state) {
+        return locked(() -> {
             SequenceTable table = partitionOf(partition).log.sequences();
             int row = table.rowOf(state.publishers.find(publisher));
             return row < 0
                     ? Optional.empty()
                     : Optional.of(new Publisher(row, table.stateAt(row).nextSequence(), table.lastHeightAt(row)));
-        }
+        });
     }
 
     /** In the order of their rows. */
     public List<PublisherId> publishers(int partition) {
-        synchronized (state) {
+        return locked(() -> {
             SequenceTable table = partitionOf(partition).log.sequences();
             return IntStream.range(0, table.rows())
                     .mapToObj(row -> state.publishers.named(table.publisherAt(row)))
                     .toList();
-        }
+        });
     }
 
     @Override
     public Optional<List<PublisherId>> publishersSince(int partition, long skippedTo) {
-        synchronized (state) {
-            return partitionOf(partition).log.bounds().skippedTo() == skippedTo
-                    ? Optional.of(publishers(partition))
-                    : Optional.empty();
-        }
+        return locked(() -> partitionOf(partition).log.bounds().skippedTo() == skippedTo
+                ? Optional.of(publishers(partition))
+                : Optional.empty());
     }
 
     public Retention retention(int partition) {
-        synchronized (state) {
-            return state.catalog.retentionOf(partition);
-        }
+        return locked(() -> state.catalog.retentionOf(partition));
     }
 
     private PartitionState partitionOf(int id) {

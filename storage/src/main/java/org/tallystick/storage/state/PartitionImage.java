@@ -34,7 +34,7 @@ record PartitionImage(
                 in.i64(),
                 in.optional(Leaf::read),
                 in.optional(Leaf::read),
-                in.optional(_ -> LockProof.of(QuorumProof.read(in))),
+                in.optional(_ -> new LockProof(QuorumProof.read(in))),
                 in.list(Integer.MAX_VALUE, Batch::read),
                 CertifiedLog.Image.read(in, publishers));
     }

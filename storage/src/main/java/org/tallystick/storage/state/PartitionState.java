@@ -1,11 +1,12 @@
 package org.tallystick.storage.state;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.SequenceState;
@@ -15,10 +16,10 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.storage.journal.Extent;
 
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {
+    final int id;
     final CertifiedLog log;
     long view;
     long askedView;
@@ -30,74 +31,131 @@ final class PartitionState {
     Leaf committed;
 
     private @Nullable LockProof lock;
-    private final Map<Digest, HeldBatch> held = new LinkedHashMap<>(4);
+    // The lock's rank is here as well, so that comparing with it touches no other object.
+    private long lockView = Long.MIN_VALUE;
+    private long lockHeight;
+    private @Nullable HeldBatch newest;
+    /** No held batch is higher. */
+    private long highestHeld;
 
     PartitionState(PartitionImage image) {
+        id = image.partition();
         log = new CertifiedLog(image.log());
         view = image.view();
         askedView = image.askedView();
         prepared = image.prepared();
         committed = image.committed();
-        lock = image.lock();
-        image.held().forEach(batch -> held.put(batch.hash(), new HeldBatch(batch, null)));
+        if (image.lock() != null) {
+            offerLock(image.lock().cut().leaf(), image.lock());
+        }
+        image.held().forEach(batch -> hold(batch, HeldBatch.NOWHERE));
     }
 
-    long height() {
-        return log.bounds().head().height();
-    }
-
-    void hold(Batch batch, Extent extent) {
-        if (batch.height() > height()) {
-            held.put(batch.hash(), new HeldBatch(batch, extent));
+    void hold(Batch batch, long position) {
+        long height = batch.height();
+        HeldBatch known = height > highestHeld ? null : HeldBatch.find(newest, height, batch.hash());
+        if (known != null) {
+            known.position = position;
+        } else if (height > log.height()) {
+            newest = new HeldBatch(batch, position, newest);
+            highestHeld = Math.max(highestHeld, height);
         }
     }
 
-    void offerLock(LockProof offered) {
-        if (lock == null || offered.leaf().outranks(lock.leaf())) {
-            lock = offered;
+    void offerLock(Leaf leaf, LockProof proof) {
+        if (leaf.view() != lockView ? leaf.view() > lockView : leaf.height() > lockHeight) {
+            lock = proof;
+            lockView = leaf.view();
+            lockHeight = leaf.height();
         }
     }
 
-    /** The held batches from the head up to the leaf's. It is empty unless they are all there, and fit one range. */
-    List<HeldBatch> chainTo(Leaf leaf) {
-        ChainHead head = log.bounds().head();
-        var chain = new ArrayList<HeldBatch>(2);
+    /** The held batches from the head up to the leaf's. Null unless there are some, they are all there, and fit one range. */
+    HeldBatch @Nullable [] chainTo(Leaf leaf) {
+        long length = leaf.height() - log.height();
+        if (length <= 0 || length > Limits.MAX_RANGE_BATCHES) {
+            return null;
+        }
+        var chain = new HeldBatch[(int) length];
         Digest hash = leaf.batchHash();
-        for (long height = leaf.height(); height > head.height(); height--) {
-            HeldBatch link = held.get(hash);
-            if (link == null || chain.size() == Limits.MAX_RANGE_BATCHES) {
-                return List.of();
+        HeldBatch link = null;
+        for (int i = chain.length - 1; i >= 0; i--) {
+            // A parent is nearly always held just before its child.
+            link = link == null ? null : HeldBatch.find(link.older, log.height() + 1 + i, hash);
+            link = link != null ? link : HeldBatch.find(newest, log.height() + 1 + i, hash);
+            if (link == null) {
+                return null;
             }
-            chain.add(link);
-            hash = link.batch().header().parent();
+            chain[i] = link;
+            hash = link.batch.header().parent();
         }
-        for (HeldBatch link : chain.reversed()) {
-            if (!head.isFollowedBy(link.batch().header())) {
-                return List.of();
+        ChainHead head = log.head();
+        for (HeldBatch next : chain) {
+            if (!head.isFollowedBy(next.batch.header())) {
+                return null;
             }
-            head = link.batch().head();
+            head = next.batch.head();
         }
-        return chain.reversed();
+        return chain;
     }
 
     /** Drops what is certified or never can be, so that a lying leader cannot park junk above the head. */
     void dropSettled() {
-        ChainHead head = log.bounds().head();
-        held.values().removeIf(other -> other.batch().height() <= head.height());
-        if (!held.isEmpty()) {
-            var lowestFirst = new ArrayList<>(heldBatches());
-            lowestFirst.sort(Comparator.comparingLong(Batch::height));
-            for (Batch batch : lowestFirst) {
-                Digest parent = batch.header().parent();
-                if (!parent.equals(head.hash()) && !held.containsKey(parent)) {
-                    held.remove(batch.hash());
-                }
+        if (highestHeld <= log.height()) {
+            newest = null;
+        } else if (!dropBelowOneChain()) {
+            keepDescendants();
+        }
+    }
+
+    /** The usual case: the batches above the head came in order, and each names the one before. */
+    private boolean dropBelowOneChain() {
+        HeldBatch lowest = newest;
+        if (lowest == null || lowest.batch.height() != highestHeld) {
+            return false;
+        }
+        while (lowest.batch.height() > log.height() + 1) {
+            HeldBatch older = lowest.older;
+            if (older == null
+                    || older.batch.height() != lowest.batch.height() - 1
+                    || !older.batch.hash().equals(lowest.batch.header().parent())) {
+                return false;
+            }
+            lowest = older;
+        }
+        for (HeldBatch rest = lowest.older; rest != null; rest = rest.older) {
+            if (rest.batch.height() > log.height()) {
+                return false;
+            }
+        }
+        lowest.older = null;
+        return lowest.batch.header().parent().equals(log.head().hash());
+    }
+
+    private void keepDescendants() {
+        var lowestFirst = new ArrayList<HeldBatch>();
+        for (HeldBatch link = newest; link != null; link = link.older) {
+            lowestFirst.add(link);
+        }
+        lowestFirst.sort(Comparator.comparingLong(link -> link.batch.height()));
+        var kept = new HashSet<Digest>(List.of(log.head().hash()));
+        newest = null;
+        highestHeld = 0;
+        for (HeldBatch link : lowestFirst) {
+            if (link.batch.height() > log.height()
+                    && kept.contains(link.batch.header().parent())) {
+                kept.add(link.batch.hash());
+                link.older = newest;
+                newest = link;
+                highestHeld = link.batch.height();
             }
         }
     }
 
-    PartitionImage takeImage(Consumer<GrowingBlock> toArchive) {
-        held.replaceAll((_, batch) -> new HeldBatch(batch.batch(), null));
+    PartitionImage takeImage(List<GrowingBlock> toArchive) {
+        for (HeldBatch link = newest; link != null; link = link.older) {
+            link.position = HeldBatch.NOWHERE;
+        }
         return new PartitionImage(view, askedView, prepared, committed, lock, heldBatches(), log.takeImage(toArchive));
     }
 
@@ -107,7 +165,7 @@ final class PartitionState {
         for (int row = 0; row < table.rows(); row++) {
             sequences.put(publishers.named(table.publisherAt(row)), table.stateAt(row));
         }
-        ChainHead head = log.bounds().head();
+        ChainHead head = log.head();
         boolean isEmpty = head.height() == 0;
         return new RecoveredPartition(
                 head.partition(),
@@ -123,8 +181,11 @@ final class PartitionState {
     }
 
     private List<Batch> heldBatches() {
-        return held.isEmpty()
-                ? List.of()
-                : held.values().stream().map(HeldBatch::batch).toList();
+        var batches = new ArrayList<Batch>();
+        for (HeldBatch link = newest; link != null; link = link.older) {
+            batches.add(link.batch);
+        }
+        Collections.reverse(batches);
+        return batches;
     }
 }
