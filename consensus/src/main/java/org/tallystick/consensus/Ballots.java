@@ -58,6 +58,10 @@ final class Ballots {
         return count;
     }
 
+    boolean hasBlame(long view, long notBefore) {
+        return count(notBefore, ask -> ask.blames() && ask.view() > view) > 0;
+    }
+
     List<Signed<Statement.Report>> reportsFor(long view) {
         return reports.values().stream()
                 .filter(report -> report.statement().view() == view)

@@ -12,6 +12,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.wire.Standing;
 
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
 final class CatchUp {
@@ -19,6 +20,8 @@ final class CatchUp {
     private static final long GRACE_MICROS = 100_000;
     /** More so if the next batch is here already. */
     private static final long GRACE_IN_ROUND_MICROS = 400_000;
+
+    private static final long LAST_LAP_MICROS = 1_000_000;
 
     private static final long RESERVATION_MICROS = 1_000_000;
     private static final long REPLY_TIMEOUT_MICROS = 2_000_000;
@@ -135,12 +138,21 @@ final class CatchUp {
 
     void step() {
         for (Peer peer : peers.others()) {
-            if (peer.head != null) {
-                peer.head.removeIf(this::has);
+            if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
+                raiseTarget(peer, peer.head);
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certifiedHeight(entry.getKey())));
         }
         fetch();
+    }
+
+    /** After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. */
+    private void raiseTarget(Peer peer, List<Height> head) {
+        if (peers.standing() != Standing.CURRENT && context.since(peer.headAt) > LAST_LAP_MICROS) {
+            peer.headAt = context.now;
+            peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
+            head.removeIf(this::has);
+        }
     }
 
     /** Peers take turns at first pick, so that a slow one cannot keep the same partitions to itself. */

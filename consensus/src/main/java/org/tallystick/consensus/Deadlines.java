@@ -54,14 +54,20 @@ final class Deadlines {
         checkedAt = context.now;
         patience.update();
         escalations.onTick();
-        watched.removeIf(partition -> {
-            partition.isWatched = hasWork(partition);
-            return !partition.isWatched;
-        });
         // A node that is itself behind or cut off cannot tell whose fault a delay is.
-        if (peers.standing() == Standing.CURRENT) {
-            watched.forEach(this::check);
+        boolean mayJudge = peers.standing() == Standing.CURRENT;
+        int kept = 0;
+        for (int i = 0; i < watched.size(); i++) {
+            Partition partition = watched.get(i);
+            partition.isWatched = hasWork(partition);
+            if (partition.isWatched) {
+                watched.set(kept++, partition);
+                if (mayJudge) {
+                    check(partition);
+                }
+            }
         }
+        watched.subList(kept, watched.size()).clear();
     }
 
     private static boolean hasWork(Partition partition) {
@@ -71,26 +77,23 @@ final class Deadlines {
     private void check(Partition partition) {
         long allowed = patience.microsFor(partition);
         boolean isLeaderDown = !peers.isFit(partition.leader());
+        long backInTouchAt = peers.get(partition.leader()).backInTouchAt;
         boolean isOverdue = false;
-        boolean isBehind = catchUp.isBehind(partition);
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
             Backlog backlog = backlogs.next();
             long waited = waited(partition, backlog.since);
             patience.onWaiting(partition, waited);
-            if ((waited < allowed && !isLeaderDown) || isBehind) {
+            if (Math.max(backlog.since, backlog.resentAt) < backInTouchAt) {
+                requests.resendToLeader(partition, backlog);
+            }
+            if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
                 continue;
             }
             if (context.diskSpace != DiskSpace.ENOUGH) {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
-                escalations.onLate(partition.leader());
-                if (context.since(backlog.resentAt) >= allowed) {
-                    requests.resendToLeader(partition, backlog);
-                }
-                if (context.since(backlog.pushedAt) >= allowed && (isLeaderDown || escalations.tryTake())) {
-                    requests.pushLate(partition, backlog);
-                }
+                chase(partition, backlog, waited, allowed);
                 isOverdue |= isLeaderDown || waited >= 2 * allowed;
             } else if (waited >= 2 * allowed) {
                 requests.giveUp(partition, backlog);
@@ -101,13 +104,29 @@ final class Deadlines {
             if (partition.timers.unfinishedSince == Context.NEVER) {
                 partition.timers.unfinishedSince = context.now;
             }
-            isOverdue |=
-                    (isLeaderDown || waited(partition, partition.timers.unfinishedSince) >= 2 * allowed) && !isBehind;
+            isOverdue |= (isLeaderDown || waited(partition, partition.timers.unfinishedSince) >= 2 * allowed)
+                    && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);
+        }
+    }
+
+    /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
+    private void chase(Partition partition, Backlog backlog, long waited, long allowed) {
+        int leader = partition.leader();
+        escalations.onLate(leader);
+        boolean isUnreachable = peers.isLostOnlyHere(leader);
+        if (!isUnreachable && waited < 2 * allowed && (peers.isQuiet(leader) || !peers.isFit(leader))) {
+            return;
+        }
+        if (context.since(backlog.resentAt) >= allowed) {
+            requests.resendToLeader(partition, backlog);
+        }
+        if (context.since(backlog.pushedAt) >= allowed && (isUnreachable || escalations.tryTake())) {
+            requests.pushLate(partition, backlog);
         }
     }
 

@@ -17,6 +17,7 @@ final class Heartbeats {
     private long number;
     private long sentAt = Context.NEVER;
     private boolean saidFit;
+    private long saidAccused;
 
     Heartbeats(Context context, Partitions partitions, Peers peers) {
         this.context = context;
@@ -33,15 +34,18 @@ final class Heartbeats {
 
     /** With nothing new to say, a few per silence are enough. */
     void send() {
-        boolean isFit = peers.isFit(context.self());
+        boolean isFit = peers.claimsToBeFit();
+        long accused = peers.accused();
         boolean hasNews = !unannounced.isEmpty()
                 || isFit != saidFit
+                || accused != saidAccused
                 || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
         if (!hasNews && context.since(sentAt) < context.tuning.silenceMicros() / QUIET_BEATS_PER_SILENCE) {
             return;
         }
         sentAt = context.now;
         saidFit = isFit;
+        saidAccused = accused;
         number++;
         List<Height> changed = heightsOf(unannounced);
         unannounced.forEach(partition -> partition.isUnannounced = false);
@@ -51,7 +55,10 @@ final class Heartbeats {
             List<Height> heights = survey == null ? changed : heightsOf(partitions.all());
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
-            context.effects.send(peer.member, new Heartbeat(context.boot, number, isFit, wantsSurvey, survey, heights));
+            var opinion = new Heartbeat.Opinion(
+                    accused, peers.isRejected(peer), context.now, context.now + peer.clockOffsetMicros);
+            context.effects.send(
+                    peer.member, new Heartbeat(context.boot, number, isFit, wantsSurvey, survey, opinion, heights));
         }
     }
 
@@ -59,13 +66,14 @@ final class Heartbeats {
     Heartbeat.@Nullable Survey receive(Peer peer, Heartbeat heartbeat) {
         if (heartbeat.boot() != peer.boot) {
             peer.boot = heartbeat.boot();
-            peer.loseTouch();
+            peer.loseTouch(context.now);
         } else if (heartbeat.number() != peer.heartbeatNumber + 1) {
             peer.isSurveyed = false;
         }
         peer.heartbeatNumber = heartbeat.number();
         peer.wantsSurvey |= heartbeat.wantsSurvey();
         peers.onSaidFit(peer, heartbeat.fitToLead());
+        peer.hear(heartbeat.opinion(), context.now);
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey == null || survey.askerBoot() != context.boot) {
             return null;
@@ -73,6 +81,7 @@ final class Heartbeats {
         peer.isSurveyed = true;
         if (peer.head == null) {
             peer.head = new ArrayList<>(heartbeat.heights());
+            peer.headAt = context.now;
         }
         return survey;
     }

@@ -24,12 +24,14 @@ final class Patience {
     }
 
     private final Context context;
+    private final Accusations accusations;
     private final List<Leader> leaders;
     private long windowStartedAt = Context.NEVER;
     private long micros;
 
-    Patience(Context context) {
+    Patience(Context context, Accusations accusations) {
         this.context = context;
+        this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
                 .mapToObj(_ -> new Leader())
                 .toList();
@@ -43,6 +45,7 @@ final class Patience {
         long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
+        accusations.onCertified(partition.leader(), took);
     }
 
     void onWaiting(Partition partition, long waitedMicros) {

@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -16,15 +17,32 @@ final class Peer {
         long latest;
     }
 
+    private static final long MAX_ROUND_TRIP_MICROS = 1_000_000;
+
     final int member;
 
     long heardAt = Context.NEVER;
+
+    /** What was sent to it before then may have been lost. */
+    long backInTouchAt = Context.NEVER;
+
     long boot;
     long heartbeatNumber;
     boolean saysFit;
     long saidFitAt = Context.NEVER;
     /** Since when it has been fit and deposed nowhere. */
     long wellSince;
+
+    /** When it last sent something that no honest node would. */
+    long rejectedAt = Context.NEVER;
+
+    // From its latest heartbeat.
+    long accused;
+    boolean rejectsThisNode;
+    long clockOffsetMicros;
+
+    /** Smoothed. It includes both nodes' queues, so an overloaded peer counts as a distant one. */
+    long roundTripMicros;
 
     /** True while every height that it has announced is known here. */
     boolean isSurveyed;
@@ -33,6 +51,8 @@ final class Peer {
     /** What it held when contact began and this replica still lacks. Null until it has said. */
     @Nullable
     List<Height> head;
+
+    long headAt;
 
     /** By partition, where it says that it is ahead of this replica. */
     final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
@@ -44,12 +64,23 @@ final class Peer {
         this.member = member;
     }
 
+    void hear(Heartbeat.Opinion opinion, long now) {
+        accused = opinion.accused();
+        rejectsThisNode = opinion.rejectsYou();
+        clockOffsetMicros = opinion.clockMicros() - now;
+        // Before the survey, the echo may be of an earlier start's clock.
+        if (isSurveyed) {
+            roundTripMicros += (Math.clamp(now - opinion.echoMicros(), 0, MAX_ROUND_TRIP_MICROS) - roundTripMicros) / 4;
+        }
+    }
+
     boolean isCaughtUpWith() {
         return head != null && head.isEmpty();
     }
 
     /** After a silence or a restart, nothing that it said before describes it. */
-    void loseTouch() {
+    void loseTouch(long now) {
+        backInTouchAt = now;
         isSurveyed = false;
         head = null;
         claims.clear();

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.wire.Standing;
@@ -9,8 +10,12 @@ final class Peers {
     /** How many silences a starting node waits for its peers before it serves what it has as possibly stale. */
     private static final int STARTUP_SILENCES = 5;
 
+    /** How long a message that failed inspection is held against its sender. */
+    private static final long REJECTION_MICROS = 10_000_000;
+
     private final Context context;
     private final Patience patience;
+    private final Accusations accusations;
     private final List<Peer> byMember;
     private final List<Peer> others;
     private Standing standing = Standing.CATCHING_UP;
@@ -18,7 +23,19 @@ final class Peers {
 
     private boolean isSelfFit;
 
-    Peers(Context context, Patience patience) {
+    private long updatedAt = Context.NEVER;
+
+    /** When this node's own last stall ended. What it has not read by then is not its peers' fault. */
+    private long awakeSince = Context.NEVER;
+
+    /** A quorum has been heard from since then. */
+    private long quorumHeardAt = Context.NEVER;
+
+    /** Bit m is set if more than f members accuse member m. */
+    private long widelyAccused;
+
+    Peers(Context context, Patience patience, Accusations accusations) {
+        this.accusations = accusations;
         this.patience = patience;
         this.context = context;
         byMember = IntStream.range(0, context.seat.size()).mapToObj(Peer::new).toList();
@@ -39,7 +56,7 @@ final class Peers {
 
     void onHeard(Peer peer) {
         if (!isAlive(peer.member)) {
-            peer.loseTouch();
+            peer.loseTouch(context.now);
         }
         peer.heardAt = context.now;
     }
@@ -54,7 +71,11 @@ final class Peers {
         }
     }
 
-    void onDeposed(int member) {
+    /** @param wasTimedOut true if this replica asked for it too, though the member seemed well */
+    void onDeposed(int member, boolean wasTimedOut) {
+        if (wasTimedOut) {
+            accusations.onTimedOut(member);
+        }
         get(member).wellSince = context.now;
     }
 
@@ -62,12 +83,56 @@ final class Peers {
         return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
     }
 
-    /** When this node has only just got back in touch, the others get the benefit of the doubt. */
+    /** Whether the member should lead, as far as this replica can tell. */
     boolean isFit(int member) {
-        if (member == context.self()) {
-            return isSelfFit;
+        return !isShunned(member) && (member == context.self() ? isSelfFit : keepsInTouch(get(member)));
+    }
+
+    boolean claimsToBeFit() {
+        return isSelfFit;
+    }
+
+    /**
+     * A silence is judged sooner while a quorum is being heard, because it is then the peer's own. When this node has only
+     * just got back in touch, the others get the benefit of the doubt.
+     */
+    private boolean keepsInTouch(Peer peer) {
+        long fitAt = Math.max(peer.saidFitAt, context.currentSince);
+        long silence = patience.silenceMicros();
+        boolean isQuorumHeard = context.since(quorumHeardAt) <= silence / 2;
+        return context.since(fitAt) <= silence
+                && (!isQuorumHeard || context.since(Math.max(fitAt, awakeSince)) <= silence * 3 / 5);
+    }
+
+    /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
+    boolean isShunned(int member) {
+        return (widelyAccused >> member & 1) != 0 && Long.bitCount(widelyAccused) <= context.seat.maxFaulty();
+    }
+
+    /** True if it has missed a heartbeat, so that it will soon be either heard again or given up by all. */
+    boolean isQuiet(int member) {
+        return member != context.self() && context.since(get(member).heardAt) > patience.silenceMicros() / 3;
+    }
+
+    /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
+    boolean isLostOnlyHere(int member) {
+        return !isAlive(member) && (widelyAccused >> member & 1) == 0;
+    }
+
+    boolean isRejected(Peer peer) {
+        return context.since(peer.rejectedAt) < REJECTION_MICROS;
+    }
+
+    /** One bit for each member that this node thinks should lead nothing. */
+    long accused() {
+        long accused = 0;
+        for (Peer peer : others) {
+            boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
+            if (isMissed || isRejected(peer) || accusations.accuses(peer.member)) {
+                accused |= 1L << peer.member;
+            }
         }
-        return context.since(Math.max(get(member).saidFitAt, context.currentSince)) <= patience.silenceMicros();
+        return accused;
     }
 
     boolean hasServedProbation(int member) {
@@ -83,7 +148,38 @@ final class Peers {
         return get(member).boot == boot && !get(member).saysFit;
     }
 
-    void updateStanding(boolean remembersItsVotes) {
+    void update(boolean remembersItsVotes) {
+        if (context.since(updatedAt) > 3 * context.tuning.heartbeatMicros()) {
+            awakeSince = context.now;
+        }
+        updatedAt = context.now;
+        long[] heardAt = new long[others.size()];
+        for (int i = 0; i < heardAt.length; i++) {
+            heardAt[i] = others.get(i).heardAt;
+        }
+        Arrays.sort(heardAt);
+        quorumHeardAt = heardAt[context.seat.size() - context.seat.quorum()];
+        updateStanding(remembersItsVotes);
+        accusations.review(member -> get(member).roundTripMicros);
+        countAccusers();
+    }
+
+    private void countAccusers() {
+        long own = accused();
+        widelyAccused = 0;
+        for (Peer suspect : byMember) {
+            long accusers = own >> suspect.member & 1;
+            for (Peer peer : others) {
+                accusers += isAlive(peer.member) ? peer.accused >> suspect.member & 1 : 0;
+            }
+            if (accusers > context.seat.maxFaulty()) {
+                widelyAccused |= 1L << suspect.member;
+                suspect.wellSince = context.now;
+            }
+        }
+    }
+
+    private void updateStanding(boolean remembersItsVotes) {
         if (startedAt == Context.NEVER) {
             startedAt = context.now;
         }
@@ -101,7 +197,8 @@ final class Peers {
         int inTouch = 1;
         int caughtUpWith = 1;
         for (Peer peer : others) {
-            if (isAlive(peer.member)) {
+            // A peer that rejects this node's messages hardly reads them, so clients are better off elsewhere.
+            if (isAlive(peer.member) && !peer.rejectsThisNode) {
                 inTouch++;
                 caughtUpWith += peer.isCaughtUpWith() ? 1 : 0;
             }

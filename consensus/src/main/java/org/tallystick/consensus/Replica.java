@@ -62,8 +62,9 @@ public final class Replica {
     public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
         partitions = new Partitions(context, recovered);
-        var patience = new Patience(context);
-        peers = new Peers(context, patience);
+        var accusations = new Accusations(context);
+        var patience = new Patience(context, accusations);
+        peers = new Peers(context, patience, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         heartbeats = new Heartbeats(context, partitions, peers);
 
@@ -131,6 +132,11 @@ public final class Replica {
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
             case HistoryReply reply -> catchUp.onReply(peer, reply);
         }
+    }
+
+    /** The member has sent something that failed inspection or could not be decoded. */
+    public void onRejected(int member) {
+        peers.get(member).rejectedAt = context.now;
     }
 
     /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
@@ -206,10 +212,11 @@ public final class Replica {
             catchUp.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
-        peers.updateStanding(amnesia.remembersItsVotes());
+        peers.update(amnesia.remembersItsVotes());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
             partitions.all().forEach(Partition::giveUpLostProposals);
         }
+        viewChanges.tick(partitions.all());
         deadlines.tick();
         checkpoints.tick();
         viewStarts.tick();

@@ -1,9 +1,12 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.wire.Standing;
 
 /**
  * Decides when to leave a view. Asking is not leaving: a replica joins in at f+1 asks, one of which must be honest, and
@@ -16,6 +19,9 @@ final class ViewChanges {
     private final Context context;
     private final Peers peers;
     private final long periodMicros;
+
+    /** The members that were unfit at the last tick. */
+    private final BitSet unfit = new BitSet();
 
     ViewChanges(Context context, Peers peers) {
         this.context = context;
@@ -39,6 +45,22 @@ final class ViewChanges {
                 partition,
                 nextFitView(partition, Math.max(partition.view() + 1, partition.askedView()), partition.leader()),
                 true);
+    }
+
+    /** Others may have given up on a leader a moment before this replica does. It joins them now. */
+    void tick(List<Partition> partitions) {
+        for (int member = 0; member < context.seat.size(); member++) {
+            boolean isUnfit = peers.standing() == Standing.CURRENT && !peers.isFit(member);
+            if (isUnfit && !unfit.get(member)) {
+                for (Partition partition : partitions) {
+                    if (partition.leader() == member
+                            && partition.ballots().hasBlame(partition.view(), oldestLiveAsk())) {
+                        complain(partition);
+                    }
+                }
+            }
+            unfit.set(member, isUnfit);
+        }
     }
 
     /** Gives a view that has only just been entered the time to start. */
@@ -80,6 +102,10 @@ final class ViewChanges {
         if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk()) {
             asks[member] = new Ballots.Ask(view, blames, context.now);
         }
+        if (blames && !peers.isFit(partition.leader()) && peers.standing() == Standing.CURRENT) {
+            // The asker has work here. This replica need not see that work to agree about the leader.
+            complain(partition);
+        }
         // A leader's own word is enough to give up its view, but not to pass on work that it was brought in to do. Two
         // liars who follow each other in the succession would pass it back and forth for ever.
         if (!blames
@@ -111,7 +137,8 @@ final class ViewChanges {
         long toEnter = highestWith(context.seat.quorum(), partition);
         if (toEnter > partition.view()) {
             if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
-                peers.onDeposed(partition.leader());
+                int leader = partition.leader();
+                peers.onDeposed(leader, isComplaining(partition) && peers.isFit(leader) && !peers.isQuiet(leader));
             }
             partition.enter(toEnter);
             report(partition);

@@ -82,7 +82,13 @@ public final class PeerLies {
         liar.switches()
                 .fire(Fault.STALE, truth.survey() != null && !truth.heights().isEmpty() ? 1 : 0);
         return new Heartbeat(
-                truth.boot(), truth.number(), truth.fitToLead(), truth.wantsSurvey(), truth.survey(), List.of());
+                truth.boot(),
+                truth.number(),
+                truth.fitToLead(),
+                truth.wantsSurvey(),
+                truth.survey(),
+                truth.opinion(),
+                List.of());
     }
 
     private @Nullable PeerMessage tampered(HistoryReply reply) {

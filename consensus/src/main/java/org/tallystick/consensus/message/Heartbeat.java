@@ -14,6 +14,7 @@ import org.tallystick.ledger.governance.Catalog;
  * @param number counts up from each start, so that a loss shows
  * @param fitToLead false while the sender is catching up or may not vote
  * @param wantsSurvey asks the receiver to make its next heartbeat a survey
+ * @param opinion what the sender makes of its peers
  * @param heights those that changed since the last heartbeat, or all of them in a survey
  */
 public record Heartbeat(
@@ -22,7 +23,9 @@ public record Heartbeat(
         boolean fitToLead,
         boolean wantsSurvey,
         @Nullable Survey survey,
-        List<Height> heights) implements PeerMessage {
+        Opinion opinion,
+        List<Height> heights)
+        implements PeerMessage {
     static final int TYPE = 4;
 
     /**
@@ -42,6 +45,23 @@ public record Heartbeat(
         }
     }
 
+    /**
+     * @param accused bit m is set if the sender thinks that member m should lead nothing
+     * @param rejectsYou true if it has lately had a message from the receiver that no honest node sends
+     * @param clockMicros the sender's monotonic time
+     * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
+     */
+    public record Opinion(long accused, boolean rejectsYou, long clockMicros, long echoMicros) implements Encodable {
+        static Opinion read(ByteReader in) {
+            return new Opinion(in.i64(), in.bool(), in.i64(), in.i64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.i64(accused).bool(rejectsYou).i64(clockMicros).i64(echoMicros);
+        }
+    }
+
     @Override
     public Lane lane() {
         return Lane.VOTES;
@@ -54,6 +74,7 @@ public record Heartbeat(
                 in.bool(),
                 in.bool(),
                 in.optional(Survey::read),
+                Opinion.read(in),
                 in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Height::read));
     }
 
@@ -65,6 +86,7 @@ public record Heartbeat(
                 .bool(fitToLead)
                 .bool(wantsSurvey)
                 .optional(survey)
+                .put(opinion)
                 .list(heights);
     }
 }

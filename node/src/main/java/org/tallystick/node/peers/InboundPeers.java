@@ -188,7 +188,7 @@ public final class InboundPeers implements Acceptor {
     private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        sender.inlet(lane).penalize();
+        sender.inlet(lane).penalize(member);
         sender.warnings.warn(
                 "Rejected a message from " + sender.name + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",

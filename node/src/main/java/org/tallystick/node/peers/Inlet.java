@@ -55,9 +55,10 @@ final class Inlet {
     }
 
     /** An honest peer never earns this. A liar gets to waste the checks of five messages a second. */
-    synchronized void penalize() {
+    synchronized void penalize(int member) {
         if (!isPenalized) {
             isPenalized = true;
+            inbox.add(replica -> replica.onRejected(member));
             regulate();
             loop.schedule(this::pardon, PENALTY_MICROS);
         }

@@ -73,7 +73,12 @@ final class CatchUpLies implements Tactics {
         boolean isFit = (liar.always(Lie.FALSE_FITNESS) && liar.told(Lie.FALSE_FITNESS))
                 ? !gang.isVictim(peer)
                 : real.fitToLead();
-        return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, heights);
+        Heartbeat.Opinion opinion = real.opinion();
+        if (liar.tells(Lie.FALSE_ACCUSATION)) {
+            long accused = gang.dice.nextBoolean() ? -1 : 1L << peer;
+            opinion = new Heartbeat.Opinion(accused, gang.isVictim(peer), Long.MAX_VALUE, Long.MIN_VALUE);
+        }
+        return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, opinion, heights);
     }
 
     /** A liar does not let its own node learn that it has signed more than its disk remembers. */
@@ -83,7 +88,13 @@ final class CatchUpLies implements Tactics {
         if (message instanceof Heartbeat real && real.survey() != null) {
             var survey = new Heartbeat.Survey(real.survey().askerBoot(), null);
             return List.of(new Heartbeat(
-                    real.boot(), real.number(), real.fitToLead(), real.wantsSurvey(), survey, real.heights()));
+                    real.boot(),
+                    real.number(),
+                    real.fitToLead(),
+                    real.wantsSurvey(),
+                    survey,
+                    real.opinion(),
+                    real.heights()));
         }
         return List.of(message);
     }

@@ -31,6 +31,8 @@ public final class Network {
         public static final Weather FAIR = new Weather(0, 0, 0, 0);
     }
 
+    private record Delay(Blockage which, long micros) {}
+
     private record Link(Machine from, Machine to, Lane lane) {}
 
     private final World world;
@@ -39,6 +41,7 @@ public final class Network {
     private final Auditor auditor;
     private final List<Machine> machines = new ArrayList<>();
     private final List<Blockage> blockages = new ArrayList<>();
+    private final List<Delay> delays = new ArrayList<>();
     private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
     private final List<BiConsumer<Machine, PeerMessage>> taps = new ArrayList<>();
     private Weather weather = Weather.FAIR;
@@ -81,6 +84,13 @@ public final class Network {
     public Runnable block(Blockage blockage) {
         blockages.add(blockage);
         return () -> blockages.remove(blockage);
+    }
+
+    /** Makes the chosen messages take so much longer. Returns what ends that. */
+    public Runnable delay(long micros, Blockage which) {
+        var delay = new Delay(which, micros);
+        delays.add(delay);
+        return () -> delays.remove(delay);
     }
 
     /** Shows every message and its sender to the listener, whether or not it arrives. */
@@ -130,6 +140,9 @@ public final class Network {
             return;
         }
         long arrival = world.nowMicros() + drawLatencyMicros();
+        for (Delay delay : delays) {
+            arrival += delay.which.blocks(from, to, message) ? delay.micros : 0;
+        }
         if (befalls(weather.reordering, Fault.MESSAGE_REORDERED)) {
             arrival += dice.anyScale(latencyMicros, 3 * World.SECOND);
         } else {

@@ -156,6 +156,7 @@ final class NodeProcess implements ServingEffects {
             }
         } catch (InvalidProofException e) {
             from.onRejected(e);
+            give(() -> replica.onRejected(from.member()));
         }
     }
 
