@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,35 +7,36 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 
-/** One partition's batches at one replica: the certified head, and those above it that are not settled yet. */
+/** One partition's batches at one replica: the certified head, and those above it that it holds, backed or stray. */
 final class Chain {
+    private record Link(Batch batch, int chargedTo, Sequences.Entry[] publishers) {}
+
+    private final Context context;
     private final Retention retention;
+
+    /** The one line of held batches that this replica backs in its present view, from the certified head up. */
+    private final List<Link> backed = new ArrayList<>(2);
+
+    private long backedBytes;
     private ChainHead certified;
     private LogSummary summary;
-    private final Map<PublisherId, SequenceState> certifiedSequences;
+    private Sequences sequences;
+    private @Nullable Strays strays;
 
-    private final Quotas certifiedQuotas;
-    private final HeldBatches held;
-
-    /** The one line of held batches that this replica backs in its present view, and the sequences after them. */
-    private final ArrayDeque<Batch> backed = new ArrayDeque<>(2);
-
-    private final Map<PublisherId, SequenceState> backedSequences = new HashMap<>();
-    private long backedBytes;
-    private Quotas quotasAtTip;
+    // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
+    private long certifiedHeight;
+    private long checkpointDueAtMillis;
 
     Chain(
             Context context,
@@ -45,15 +45,13 @@ final class Chain {
             LogSummary summary,
             Map<PublisherId, SequenceState> sequences,
             List<Batch> held) {
+        this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
+        this.sequences = new Sequences(certified.partition(), context.seat.size(), sequences);
         this.certified = certified;
-        this.certifiedSequences = new HashMap<>(sequences);
-        certifiedQuotas = new Quotas(certified.partition(), context.seat.size());
-        certifiedQuotas.recount(sequences);
-        quotasAtTip = certifiedQuotas.copy();
-        this.held = new HeldBatches(context.custody);
-        held.forEach(batch -> hold(batch, Custody.NOBODY));
+        onHeadMoved();
+        held.forEach(this::hold);
     }
 
     Retention retention() {
@@ -64,80 +62,97 @@ final class Chain {
         return certified;
     }
 
+    long certifiedHeight() {
+        return certifiedHeight;
+    }
+
+    Sequences sequences() {
+        return sequences;
+    }
+
     /** What the next batch must follow. */
     ChainHead tip() {
-        return backed.isEmpty() ? certified : backed.getLast().head();
+        return backed.isEmpty() ? certified : backed.getLast().batch().head();
+    }
+
+    long tipHeight() {
+        return certifiedHeight + backed.size();
     }
 
     @Nullable
     Batch lastBacked() {
-        return backed.peekLast();
+        return backed.isEmpty() ? null : backed.getLast().batch();
     }
 
     boolean backsLessThan(int batches, long bytes) {
         return backed.size() < batches && backedBytes < bytes;
     }
 
+    /** If so, it holds the batch and all its ancestors. */
+    boolean backs(Batch batch) {
+        return backedAt(batch.height(), batch.hash()) != null;
+    }
+
+    private @Nullable Batch backedAt(long height, Digest hash) {
+        if (height <= certifiedHeight || height > tipHeight()) {
+            return null;
+        }
+        Batch batch = backed.get((int) (height - certifiedHeight - 1)).batch();
+        return batch.hash().equals(hash) ? batch : null;
+    }
+
+    private @Nullable Batch heldAt(long height, Digest hash) {
+        Batch batch = backedAt(height, hash);
+        return batch != null || strays == null ? batch : strays.get(hash);
+    }
+
+    private @Nullable Batch heldParentOf(Batch batch) {
+        return heldAt(batch.height() - 1, batch.header().parent());
+    }
+
     SequenceState certifiedSequence(PublisherId publisher) {
-        return certifiedSequences.getOrDefault(publisher, SequenceState.NEW);
-    }
-
-    SequenceState sequenceAtTip(PublisherId publisher) {
-        SequenceState state = backedSequences.get(publisher);
-        return state != null ? state : certifiedSequence(publisher);
-    }
-
-    /** A copy, for trying out a batch that would follow the tip. */
-    Quotas quotasAtTip() {
-        return quotasAtTip.copy();
+        return sequences.certified(publisher);
     }
 
     boolean isFullFor(SliceHeader slice) {
-        return !certifiedQuotas.hasRoomFor(slice);
-    }
-
-    /** True if each slice is its publisher's next, were the batch added at the tip. */
-    boolean isInSequence(Batch batch) {
-        var inBatch = new HashMap<PublisherId, SequenceState>();
-        Quotas quotas = quotasAtTip();
-        for (Slice slice : batch.slices()) {
-            SliceHeader header = slice.header();
-            SequenceState before = inBatch.put(header.publisher(), SequenceState.after(header));
-            if (!(before != null ? before : sequenceAtTip(header.publisher())).isFollowedBy(header)
-                    || !quotas.admit(header)) {
-                return false;
-            }
-        }
-        return true;
+        return sequences.isFullFor(slice);
     }
 
     long checkpointDueAtMillis() {
-        return summary.checkpointDueAtMillis(retention);
+        return checkpointDueAtMillis;
     }
 
     boolean backsCheckpoint() {
-        return backed.stream().anyMatch(batch -> batch.checkpoint() != null);
+        for (Link link : backed) {
+            if (link.batch().checkpoint() != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    LogSummary summaryAtTip() {
-        LogSummary atTip = summary.copy();
-        backed.forEach(batch -> atTip.add(batch, retention, _ -> {}));
-        return atTip;
-    }
-
-    /** The one checkpoint that may follow the tip with this time. */
+    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. */
+    @Nullable
     Checkpoint checkpointAt(long timeMillis) {
-        var states = new HashMap<>(certifiedSequences);
-        states.putAll(backedSequences);
-        var entries = new ArrayList<SequenceEntry>(states.size());
-        states.forEach(
-                (publisher, state) -> entries.add(new SequenceEntry(publisher, state.session(), state.nextSequence())));
-        return summaryAtTip().checkpointAt(timeMillis, tip(), new SequenceTree(entries), retention);
+        LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
+        for (Link link : backed) {
+            atTip.add(link.batch(), retention);
+        }
+        return timeMillis < atTip.checkpointDueAtMillis(retention)
+                ? null
+                : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), retention);
     }
 
-    /** Returns false if it was held already. */
-    boolean hold(Batch batch, int chargedTo) {
-        return held.add(batch, chargedTo);
+    /** Holds a batch that no leader is charged for. Returns false if it was held already. */
+    boolean hold(Batch batch) {
+        return !backs(batch) && strays().add(batch, Custody.NOBODY);
+    }
+
+    private Strays strays() {
+        if (strays == null) {
+            strays = new Strays(context.custody);
+        }
+        return strays;
     }
 
     /**
@@ -146,87 +161,93 @@ final class Chain {
      */
     @Nullable
     List<Batch> pathTo(Leaf leaf) {
-        if (leaf.height() <= certified.height()) {
+        if (leaf.height() <= certifiedHeight) {
             return List.of();
         }
-        Batch last = held.get(leaf.batchHash());
+        Batch last = heldAt(leaf.height(), leaf.batchHash());
         return last == null ? null : pathThrough(List.of(last));
     }
 
     /** Like {@link #pathTo}, for a path that ends with these linked batches, which need not be held. */
     @Nullable
     List<Batch> pathThrough(List<Batch> end) {
+        if (end.size() == 1
+                && !backed.isEmpty()
+                && backed.getFirst().batch().hash().equals(end.getFirst().hash())) {
+            return end;
+        }
         var reversed = new ArrayList<Batch>(end.size());
         long bytes = 0;
         int next = end.size() - 1;
-        for (Batch batch = end.get(next);
-                batch != null;
-                batch = --next >= 0 ? end.get(next) : held.get(batch.header().parent())) {
+        for (Batch batch = end.get(next); batch != null; batch = --next >= 0 ? end.get(next) : heldParentOf(batch)) {
             reversed.add(batch);
             bytes += batch.sizeBytes();
             if (reversed.size() > Limits.MAX_RANGE_BATCHES || bytes > Limits.MAX_RANGE_BYTES) {
                 return null;
             }
-            if (batch.height() <= certified.height() + 1) {
+            if (batch.height() <= certifiedHeight + 1) {
                 return certified.isFollowedBy(batch.header()) ? List.copyOf(reversed.reversed()) : null;
             }
         }
         return null;
     }
 
-    void back(Batch next) {
-        backed.add(next);
-        backedBytes += next.sizeBytes();
-        for (Slice slice : next.slices()) {
-            backedSequences.put(slice.header().publisher(), SequenceState.after(slice.header()));
-            quotasAtTip.admit(slice.header());
+    /** Holds and backs the batch that follows the tip. Returns false if it was held already. */
+    boolean back(Batch next, int onTheWordOf) {
+        Strays.Stray stray = strays == null ? null : strays.take(next.hash());
+        if (stray == null) {
+            context.custody.charge(onTheWordOf, next);
         }
+        backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo(), sequences.back(next.slices())));
+        backedBytes += next.sizeBytes();
+        return stray == null;
     }
 
+    /** The path's batches are all held. Those that were backed stay held. */
     void backOnly(List<Batch> path) {
+        for (Link link : backed) {
+            strays().add(link.batch(), link.chargedTo());
+            sequences.giveUp(link.publishers());
+        }
         backed.clear();
-        backedSequences.clear();
         backedBytes = 0;
-        quotasAtTip = certifiedQuotas.copy();
-        path.forEach(this::back);
+        path.forEach(batch -> back(batch, Custody.NOBODY));
     }
 
     /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
     void skipTo(LogStart start) {
+        backOnly(List.of());
         certified = start.snapshot().head();
         summary = LogSummary.at(start);
-        certifiedSequences.clear();
-        start.sequences().forEach(entry -> certifiedSequences.put(entry.publisher(), SequenceState.of(entry)));
-        certifiedQuotas.recount(certifiedSequences);
-        backOnly(List.of());
-        held.keepDescendantsOf(certified);
+        var states = new HashMap<PublisherId, SequenceState>();
+        start.sequences().forEach(entry -> states.put(entry.publisher(), SequenceState.of(entry)));
+        sequences = new Sequences(certified.partition(), context.seat.size(), states);
+        onHeadMoved();
     }
 
     /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
     void certify(List<Batch> path) {
-        for (Batch batch : path) {
-            Batch mine = backed.pollFirst();
-            boolean wasBacked = mine != null && mine.hash().equals(batch.hash());
-            if (wasBacked) {
-                backedBytes -= batch.sizeBytes();
-            } else {
-                backOnly(List.of());
+        for (int i = 0; i < path.size(); i++) {
+            Batch batch = path.get(i);
+            if (backed.isEmpty() || !backed.getFirst().batch().hash().equals(batch.hash())) {
+                backOnly(List.of(batch));
             }
-            for (Slice slice : batch.slices()) {
-                SequenceState state = SequenceState.after(slice.header());
-                certifiedSequences.put(slice.header().publisher(), state);
-                backedSequences.remove(slice.header().publisher(), state);
-                certifiedQuotas.admit(slice.header());
-                if (!wasBacked) {
-                    quotasAtTip.admit(slice.header());
-                }
-            }
-            summary.add(batch, retention, _ -> {});
-            held.remove(batch.hash());
+            Link link = backed.removeFirst();
+            backedBytes -= batch.sizeBytes();
+            context.custody.release(link.chargedTo(), batch);
+            sequences.certify(batch.slices(), link.publishers());
+            summary.add(batch, retention);
             certified = batch.head();
         }
-        if (held.size() > backed.size()) {
-            held.keepDescendantsOf(certified);
+        onHeadMoved();
+    }
+
+    private void onHeadMoved() {
+        certifiedHeight = certified.height();
+        checkpointDueAtMillis = summary.checkpointDueAtMillis(retention);
+        if (strays != null) {
+            strays.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
+            strays = strays.isEmpty() ? null : strays;
         }
     }
 }

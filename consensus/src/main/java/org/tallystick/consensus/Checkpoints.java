@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.List;
+import java.util.Objects;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.wire.Standing;
 
@@ -38,8 +39,7 @@ final class Checkpoints {
     static boolean isValid(Chain chain, Batch batch, long clockMillis) {
         long time = batch.header().timeMillis();
         return Math.abs(time - clockMillis) <= chain.retention().clockSlackMillis()
-                && time >= chain.summaryAtTip().checkpointDueAtMillis(chain.retention())
-                && chain.checkpointAt(time).equals(batch.checkpoint());
+                && Objects.requireNonNull(batch.checkpoint()).equals(chain.checkpointAt(time));
     }
 
     void tick() {

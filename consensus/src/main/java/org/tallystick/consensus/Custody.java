@@ -11,7 +11,7 @@ final class Custody {
     /** For a batch that a quorum stands behind, or that was held before this start. */
     static final int NOBODY = -1;
 
-    /** Well above what an honest leader has under way, as it stops at half of its allowance of rounds. */
+    /** Well above what an honest leader has under way, as it stops at a third of its allowance of rounds. */
     private static final long MAX_BYTES_PER_LEADER = 64L * Limits.MIB;
 
     private static final int OVERHEAD_BYTES = 1024;

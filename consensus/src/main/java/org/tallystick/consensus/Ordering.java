@@ -2,12 +2,12 @@ package org.tallystick.consensus;
 
 import java.util.BitSet;
 import java.util.List;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SignedVote;
 
@@ -35,18 +35,24 @@ final class Ordering {
         if (rounds.get(proposal.bundle().id()) != null) {
             return;
         }
-        var round = new Round(proposer, proposal, admitted, context.now, context.wallMillis);
+        var round = new Round(context, proposer, proposal, admitted);
         rounds.open(round);
         round.forEachOpenSlot(this::place);
         advance(round);
     }
 
-    void onVote(Statement.Vote vote, Endorsement endorsement) {
-        var signed = new SignedVote(vote.leaves(), endorsement);
+    /** The vote is the envelope's statement at {@code index}. */
+    void onVote(Statement.Vote vote, Envelope envelope, int index) {
         Round round = rounds.get(vote.bundle());
+        if (round == null
+                ? rounds.wasFinished(vote.bundle())
+                : round.tally(vote.phase()).isFull()) {
+            return;
+        }
+        var signed = new SignedVote(vote.leaves(), envelope.endorsementOf(index));
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
-        } else if (round.count(vote.phase(), signed)) {
+        } else if (round.tally(vote.phase()).count(signed)) {
             advance(round);
         }
     }
@@ -54,8 +60,11 @@ final class Ordering {
     /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
     void retry(Partition partition) {
         long heldHeight = 0;
-        for (Slot slot : partition.slots) {
-            if (slot.leaf.height() > Math.max(heldHeight, partition.chain.tip().height()) + 1
+        boolean hasClosed = false;
+        for (int i = 0; i < partition.slots.size(); i++) {
+            Slot slot = partition.slots.get(i);
+            hasClosed |= slot.isClosed;
+            if (slot.leaf.height() > Math.max(heldHeight, partition.chain.tipHeight()) + 1
                     && slot.leaf.view() == partition.view()) {
                 // A replica that is behind has many of these, and none can move before its parent has.
                 continue;
@@ -69,13 +78,16 @@ final class Ordering {
             } else if (!slot.isPrepared
                     || slot.leaf.height() <= partition.certifiedHeight()
                     || slot.votes(Phase.ATTEST) >= quorum) {
-                var proofs = new Proofs(slot.round, quorum);
+                var proofs = new Proofs(slot.round);
                 advance(slot, proofs);
                 proofs.journal(context.outbox);
             }
             heldHeight = slot.isAttested ? slot.leaf.height() : heldHeight;
+            hasClosed |= slot.isClosed;
         }
-        partition.slots.removeIf(slot -> slot.isClosed);
+        if (hasClosed) {
+            partition.dropClosedSlots();
+        }
     }
 
     /** Leaves may have been waiting for their partition, their governance height, or this replica's right to vote. */
@@ -113,9 +125,20 @@ final class Ordering {
     }
 
     private void advance(Round round) {
-        var proofs = new Proofs(round, quorum);
-        round.forEachOpenSlot(slot -> advance(slot, proofs));
+        var proofs = new Proofs(round);
+        for (Slot slot : round.slots) {
+            if (slot != null && mayMove(slot)) {
+                advance(slot, proofs);
+            }
+        }
         proofs.journal(context.outbox);
+    }
+
+    /** Tells from the round alone, as looking at a partition is what takes time. */
+    private boolean mayMove(Slot slot) {
+        return !slot.isAttested
+                || slot.votes(Phase.ATTEST) >= quorum
+                || (!slot.isLocked && slot.votes(Phase.PREPARE) >= quorum);
     }
 
     private void advance(Slot slot, Proofs proofs) {
@@ -160,9 +183,7 @@ final class Ordering {
                 slot.isRejected = true;
                 return;
             }
-            partition.hold(slot.batch, leader);
-            chain.back(slot.batch);
-            partition.markChanged();
+            partition.back(slot.batch, leader);
         }
         slot.isPrepared = true;
         partition.prepare(slot.leaf);
@@ -190,7 +211,7 @@ final class Ordering {
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
-                && partition.chain.isInSequence(slot.batch);
+                && partition.chain.sequences().areNext(slot.batch.slices());
     }
 
     /** What a quorum has committed is final in every view, so this needs no earlier vote by this replica. */

@@ -48,7 +48,13 @@ final class Partition {
     private int leader;
     private boolean isStarted;
     private Lock lock;
-    private Leaf prepared;
+
+    // The ranks of its lock and of the last leaf that it prepared, as numbers: each further object is a cache miss.
+    private long lockView;
+    private long lockHeight;
+    private long preparedView;
+    private long preparedHeight;
+
     private long committedHeight;
     private long inheritedHeight;
     private @Nullable Ballots ballots;
@@ -69,8 +75,12 @@ final class Partition {
         askedView = stored.askedView();
         leader = leaderOf(view);
         lock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
-        prepared =
+        lockView = lock.leaf().view();
+        lockHeight = lock.leaf().height();
+        Leaf prepared =
                 Objects.requireNonNullElse(stored.prepared(), Lock.at(genesis).leaf());
+        preparedView = prepared.view();
+        preparedHeight = prepared.height();
         committedHeight = stored.committed() == null ? 0 : stored.committed().height();
         // Its own last vote in this view, or a quorum's, shows where the view had got to.
         if (prepared.view() != view || !prepared.outranks(lock.leaf()) || !startFrom(prepared)) {
@@ -105,7 +115,7 @@ final class Partition {
     }
 
     long certifiedHeight() {
-        return chain.certified().height();
+        return chain.certifiedHeight();
     }
 
     /** Made on first use, as most partitions never change view. */
@@ -126,7 +136,7 @@ final class Partition {
 
     /** A replica prepares at most one batch for each view and height, and never goes back. */
     boolean mayPrepare(Leaf leaf) {
-        return mayVoteIn(leaf.view()) && leaf.outranks(prepared);
+        return mayVoteIn(leaf.view()) && leaf.outranks(preparedView, preparedHeight);
     }
 
     /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
@@ -148,22 +158,34 @@ final class Partition {
 
     /** True if some batch may be committed and still lacks its certificate. */
     boolean hasUnfinishedBatches() {
-        return Math.max(lock.leaf().height(), Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
+        return Math.max(lockHeight, Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
     }
 
     /** Holds a batch that a quorum stands behind. */
     void hold(Batch batch) {
-        hold(batch, Custody.NOBODY);
-    }
-
-    void hold(Batch batch, int onTheWordOf) {
-        if (chain.hold(batch, onTheWordOf)) {
+        if (chain.hold(batch)) {
             context.outbox.record(new JournalRecord.Held(batch));
         }
     }
 
+    void back(Batch batch, int onTheWordOf) {
+        if (chain.back(batch, onTheWordOf)) {
+            context.outbox.record(new JournalRecord.Held(batch));
+        }
+        markChanged();
+    }
+
+    void dropClosedSlots() {
+        if (slots.size() == 1 && slots.getFirst().isClosed) {
+            slots.clear();
+        } else {
+            slots.removeIf(slot -> slot.isClosed);
+        }
+    }
+
     void prepare(Leaf leaf) {
-        prepared = leaf;
+        preparedView = leaf.view();
+        preparedHeight = leaf.height();
         context.outbox.record(new JournalRecord.Prepared(leaf));
     }
 
@@ -179,10 +201,12 @@ final class Partition {
 
     /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
     void raiseLock(Lock other) {
-        if (other.leaf().outranks(lock.leaf())) {
+        if (other.leaf().outranks(lockView, lockHeight)) {
             lock = other;
-            if (lock.leaf().view() > view) {
-                enter(lock.leaf().view());
+            lockView = other.leaf().view();
+            lockHeight = other.leaf().height();
+            if (lockView > view) {
+                enter(lockView);
             }
             if (!isStarted) {
                 startFromLock();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -21,7 +22,7 @@ final class Partitions {
 
     private final Context context;
     private final Catalog catalog;
-    private final Map<Integer, Partition> byId = new HashMap<>();
+    private final Int2ObjectHashMap<Partition> byId = new Int2ObjectHashMap<>();
     private final List<Partition> all = new ArrayList<>();
     private final Partition governance;
     private final ArrayDeque<Learned> recentGovernance = new ArrayDeque<>();

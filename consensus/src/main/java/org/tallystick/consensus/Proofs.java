@@ -1,9 +1,8 @@
 package org.tallystick.consensus;
 
 import java.util.BitSet;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.ledger.proof.Phase;
@@ -17,23 +16,28 @@ final class Proofs {
     private record Found(Quorum quorum, BitSet indexes) {}
 
     private final Round round;
-    private final int quorumSize;
-    private final Map<Phase, Found> found = new EnumMap<>(Phase.class);
+    private final @Nullable Found[] byPhase = new Found[Round.PHASES];
 
-    Proofs(Round round, int quorumSize) {
+    Proofs(Round round) {
         this.round = round;
-        this.quorumSize = quorumSize;
     }
 
     Supplier<QuorumProof> add(Phase phase, int index) {
-        Found entry = found.computeIfAbsent(phase, _ -> new Found(round.quorum(phase, quorumSize), new BitSet()));
+        Found entry = byPhase[phase.ordinal()];
+        if (entry == null) {
+            entry = new Found(round.quorum(phase), new BitSet(round.slots.length));
+            byPhase[phase.ordinal()] = entry;
+        }
         entry.indexes().set(index);
         Quorum quorum = entry.quorum();
         return () -> quorum.proofOf(index);
     }
 
     void journal(Outbox outbox) {
-        for (Found entry : found.values()) {
+        for (Found entry : byPhase) {
+            if (entry == null) {
+                continue;
+            }
             if (entry.indexes().cardinality() * LEAVES_PER_PROOF < round.slots.length) {
                 entry.indexes().stream()
                         .forEach(i -> outbox.record(

@@ -8,10 +8,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Leaf;
 
@@ -119,8 +121,9 @@ final class Proposer {
             return null;
         }
         Seat seat = context.seat;
-        if (Checkpoints.mayPropose(context, partition)) {
-            Checkpoint checkpoint = partition.chain.checkpointAt(context.wallMillis);
+        Checkpoint checkpoint =
+                Checkpoints.mayPropose(context, partition) ? partition.chain.checkpointAt(context.wallMillis) : null;
+        if (checkpoint != null) {
             return new Proposal.Entry(
                     partition.view(),
                     Batch.checkpointAfter(
@@ -136,26 +139,30 @@ final class Proposer {
         if (chosen.isEmpty()) {
             return null;
         }
+        var slices = new Slice[chosen.size()];
+        var admissions = new Admission[chosen.size()];
+        for (int i = 0; i < slices.length; i++) {
+            slices[i] = chosen.get(i).slice();
+            admissions[i] = chosen.get(i).admission();
+        }
         Batch batch = Batch.after(
                 partition.chain.tip(),
                 seat.groupId(),
                 seat.roster().epoch(),
                 context.wallMillis,
                 partitions.governanceHeight(),
-                chosen.stream().map(Submission::slice).toList());
-        return new Proposal.Entry(
-                partition.view(),
-                batch,
-                chosen.stream().map(Submission::admission).toList());
+                List.of(slices));
+        return new Proposal.Entry(partition.view(), batch, List.of(admissions));
     }
 
     /** Takes each publisher's next slices. Those that filled a batch go to the back of the line for the next. */
     private List<Submission> choose(Partition partition) {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
-        Quotas quotas = partition.chain.quotasAtTip();
+        Sequences sequences = partition.chain.sequences();
+        Sequences.Trial quotas = sequences.trial();
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
-            SequenceState state = partition.chain.sequenceAtTip(entry.getKey());
+            SequenceState state = sequences.atTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {

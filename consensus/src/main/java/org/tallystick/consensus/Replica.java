@@ -150,7 +150,7 @@ public final class Replica {
         for (int i = 0; i < envelope.statements().size(); i++) {
             int index = i;
             switch (envelope.statements().get(i)) {
-                case Statement.Vote vote -> ordering.onVote(vote, envelope.endorsementOf(i));
+                case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
                 case Statement.AskView ask ->
                     in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
                 case Statement.Report report ->

@@ -1,8 +1,6 @@
 package org.tallystick.consensus;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +10,10 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.SignedVote;
 
 /** One bundle on its way to a certificate: its open slots, and who has voted for each. */
 final class Round {
-    private static final int PHASES = Phase.values().length;
+    static final int PHASES = Phase.values().length;
 
     final int proposer;
     final Bundle bundle;
@@ -28,52 +25,37 @@ final class Round {
     int openSlots;
     boolean hasAskedForViews;
 
-    /** By phase and leaf, one bit per member. */
-    private final int[][] voters;
-
-    private final List<List<SignedVote>> votes = new ArrayList<>(PHASES);
+    private final Tally[] tallies;
     private final BitSet[] unsaid = new BitSet[PHASES];
+    private final int quorum;
 
-    Round(int proposer, Proposal proposal, BitSet admitted, long now, long wallMillis) {
+    Round(Context context, int proposer, Proposal proposal, BitSet admitted) {
         this.proposer = proposer;
         bundle = proposal.bundle();
-        arrivedAt = now;
-        arrivedAtWallMillis = wallMillis;
-        openSlots = bundle.leaves().size();
-        slots = new Slot[openSlots];
-        voters = new int[PHASES][openSlots];
+        arrivedAt = context.now;
+        arrivedAtWallMillis = context.wallMillis;
+        openSlots = bundle.size();
+        quorum = context.seat.quorum();
+        tallies = new Tally[] {
+            new Tally(openSlots, quorum, quorum),
+            new Tally(openSlots, quorum, quorum),
+            new Tally(openSlots, quorum, context.seat.maxFaulty() + 1)
+        };
         for (int phase = 0; phase < PHASES; phase++) {
-            votes.add(new ArrayList<>());
-            unsaid[phase] = new BitSet();
+            unsaid[phase] = new BitSet(openSlots);
         }
+        slots = new Slot[openSlots];
         for (int i = 0; i < slots.length; i++) {
-            slots[i] = new Slot(this, i, proposal.entries().get(i).batch(), admitted.get(i));
+            slots[i] = new Slot(this, i, proposal.entries().get(i), admitted.get(i));
         }
     }
 
-    /** Counts a member once for each leaf that it supports. Returns false if the vote adds nothing. */
-    boolean count(Phase phase, SignedVote vote) {
-        int[] byLeaf = voters[phase.ordinal()];
-        int member = 1 << vote.signer();
-        boolean isNews = false;
-        for (int i = 0; i < byLeaf.length; i++) {
-            if ((byLeaf[i] & member) == 0 && vote.leaves().contains(i)) {
-                byLeaf[i] |= member;
-                isNews = true;
-            }
-        }
-        if (isNews) {
-            votes.get(phase.ordinal()).add(vote);
-        }
-        return isNews;
+    Tally tally(Phase phase) {
+        return tallies[phase.ordinal()];
     }
 
-    int countVotes(Phase phase, int index) {
-        return Integer.bitCount(voters[phase.ordinal()][index]);
-    }
-
-    Quorum quorum(Phase phase, int size) {
-        return new Quorum(phase, bundle, List.copyOf(votes.get(phase.ordinal())), size);
+    Quorum quorum(Phase phase) {
+        return new Quorum(phase, bundle, tally(phase).votes(), quorum);
     }
 
     /** Returns true if it is the first since the last flush. */

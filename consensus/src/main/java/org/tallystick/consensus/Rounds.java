@@ -26,19 +26,23 @@ final class Rounds {
     static final long MAX_BYTES_TO_PROPOSE = MAX_BYTES_PER_PROPOSER / 3;
 
     private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
+    private static final int REMEMBERED_ROUNDS = 1 << 14;
     private static final long LIFETIME_MICROS = 30_000_000;
 
-    record Key(BundleId bundle, Phase phase) {}
+    private record EarlyVote(Phase phase, SignedVote vote) {}
 
     private static final class Share {
         final LinkedHashSet<Round> rounds = new LinkedHashSet<>();
-        final LinkedHashMap<Key, List<SignedVote>> earlyVotes = new LinkedHashMap<>();
+        final LinkedHashMap<BundleId, List<EarlyVote>> earlyVotes = new LinkedHashMap<>();
         long bytes;
         int earlyVoteCount;
     }
 
     private final Map<BundleId, Round> byId = new HashMap<>();
     private final List<Share> shares;
+
+    /** Part of the root of each bundle that was finished lately. The slowest two members' votes always come too late. */
+    private final long[] finished = new long[REMEMBERED_ROUNDS];
 
     Rounds(int members) {
         shares = IntStream.range(0, members).mapToObj(_ -> new Share()).toList();
@@ -53,20 +57,27 @@ final class Rounds {
         Share share = shares.get(round.proposer);
         byId.put(round.bundle.id(), round);
         share.rounds.add(round);
-        round.forEachOpenSlot(slot -> share.bytes += slot.costBytes());
+        for (Slot slot : round.slots) {
+            share.bytes += slot == null ? 0 : slot.costBytes();
+        }
         while (share.bytes > MAX_BYTES_PER_PROPOSER || share.rounds.size() > MAX_ROUNDS_PER_PROPOSER) {
             share.rounds.getFirst().forEachOpenSlot(this::close);
         }
-        for (Phase phase : Phase.values()) {
-            var key = new Key(round.bundle.id(), phase);
-            for (Share voter : shares) {
-                List<SignedVote> early = voter.earlyVotes.remove(key);
-                if (early != null) {
-                    voter.earlyVoteCount -= early.size();
-                    early.forEach(vote -> round.count(phase, vote));
-                }
+        for (Share voter : shares) {
+            List<EarlyVote> early = voter.earlyVotes.remove(round.bundle.id());
+            if (early != null) {
+                voter.earlyVoteCount -= early.size();
+                early.forEach(each -> round.tally(each.phase()).count(each.vote()));
             }
         }
+    }
+
+    boolean wasFinished(BundleId bundle) {
+        return finished[placeOf(bundle)] == bundle.root().a();
+    }
+
+    private static int placeOf(BundleId bundle) {
+        return (int) bundle.root().b() & (REMEMBERED_ROUNDS - 1);
     }
 
     /** The partition drops the slot from its own list when it is next looked at. */
@@ -77,7 +88,9 @@ final class Rounds {
         round.slots[slot.index] = null;
         share.bytes -= slot.costBytes();
         if (--round.openSlots == 0) {
-            byId.remove(round.bundle.id());
+            BundleId id = round.bundle.id();
+            byId.remove(id);
+            finished[placeOf(id)] = id.root().a();
             share.rounds.remove(round);
         }
         if (slot.partition != null) {
@@ -85,12 +98,12 @@ final class Rounds {
         }
     }
 
-    /** Votes for rounds already finished end up here too, and are pushed out in time. */
+    /** Votes for rounds that never open here are pushed out in time. */
     void keepEarly(BundleId bundle, Phase phase, SignedVote vote) {
         Share share = shares.get(vote.signer());
         share.earlyVotes
-                .computeIfAbsent(new Key(bundle, phase), _ -> new ArrayList<>(1))
-                .add(vote);
+                .computeIfAbsent(bundle, _ -> new ArrayList<>(Round.PHASES))
+                .add(new EarlyVote(phase, vote));
         share.earlyVoteCount++;
         while (share.earlyVoteCount > MAX_EARLY_VOTES_PER_PEER) {
             share.earlyVoteCount -= share.earlyVotes.pollFirstEntry().getValue().size();

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
@@ -27,16 +28,16 @@ final class Slot {
     boolean isAttested;
     boolean isClosed;
 
-    Slot(Round round, int index, Batch batch, boolean isAdmitted) {
+    Slot(Round round, int index, Proposal.Entry entry, boolean isAdmitted) {
         this.round = round;
         this.index = index;
-        this.leaf = round.bundle.leaves().get(index);
-        this.batch = batch;
+        this.batch = entry.batch();
+        this.leaf = Leaf.of(entry.view(), batch);
         this.isAdmitted = isAdmitted;
     }
 
     int votes(Phase phase) {
-        return round.countVotes(phase, index);
+        return round.tally(phase).votesFor(index);
     }
 
     int costBytes() {

@@ -26,6 +26,7 @@ public final class LogSummary implements Encodable {
     private static final int MARKS_PER_RETENTION = 32;
 
     private static final int MAX_MARKS = 1 << 16;
+    private static final long NO_MARK = -1;
 
     /** A checkpoint that may become the trim point. Every record before it was written by about its time. */
     private record Mark(long timeMillis, Snapshot snapshot) implements Encodable {
@@ -40,7 +41,13 @@ public final class LogSummary implements Encodable {
     }
 
     private final Accumulator history;
-    private final List<Mark> marks;
+
+    /** Oldest first. The list is never changed, only replaced, so copies share it. */
+    private List<Mark> marks;
+
+    /** The first mark's time, if there is one. It is needed after every batch. */
+    private long oldestMarkMillis;
+
     private Snapshot start;
     private long totalBytes;
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
@@ -58,7 +65,7 @@ public final class LogSummary implements Encodable {
             long unsealedSinceMillis,
             long lastCheckpointMillis) {
         this.history = history;
-        this.marks = new ArrayList<>(marks);
+        setMarks(marks);
         this.start = start;
         this.totalBytes = totalBytes;
         this.unsealedBytes = unsealedBytes;
@@ -102,9 +109,18 @@ public final class LogSummary implements Encodable {
         return marks.stream().anyMatch(mark -> mark.snapshot().height() == height);
     }
 
+    public void add(Batch batch, Retention retention) {
+        history.append(batch.hash());
+        count(batch, retention);
+    }
+
     /** Adds the next batch, and shows {@code completed} the subtrees of the history that it fills. */
     public void add(Batch batch, Retention retention, Consumer<Accumulator.Subtree> completed) {
         history.append(batch.hash(), completed);
+        count(batch, retention);
+    }
+
+    private void count(Batch batch, Retention retention) {
         totalBytes += batch.sizeBytes();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
@@ -113,20 +129,29 @@ public final class LogSummary implements Encodable {
             unsealedBytes += batch.sizeBytes();
             return;
         }
+        var kept = new ArrayList<>(marks);
         if (unsealedBytes > 0) {
             var mark = new Mark(time, checkpoint.here());
-            if (!marks.isEmpty() && isSamePart(marks.getLast(), mark, retention)) {
-                marks.removeLast();
+            if (!kept.isEmpty() && isSamePart(kept.getLast(), mark, retention)) {
+                kept.removeLast();
             }
-            marks.add(mark);
+            kept.add(mark);
         }
         if (checkpoint.start().height() > start.height()) {
             start = checkpoint.start();
         }
-        marks.removeIf(mark -> mark.snapshot().height() <= start.height());
+        while (!kept.isEmpty() && kept.getFirst().snapshot().height() <= start.height()) {
+            kept.removeFirst();
+        }
+        setMarks(kept);
         unsealedBytes = 0;
         unsealedSinceMillis = 0;
         lastCheckpointMillis = time;
+    }
+
+    private void setMarks(List<Mark> all) {
+        marks = all;
+        oldestMarkMillis = all.isEmpty() ? NO_MARK : all.getFirst().timeMillis();
     }
 
     private static boolean isSamePart(Mark a, Mark b, Retention retention) {
@@ -143,11 +168,11 @@ public final class LogSummary implements Encodable {
             dueAt = unsealedSinceMillis
                     + (unsealedBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis());
         }
-        if (!marks.isEmpty()) {
+        if (oldestMarkMillis != NO_MARK) {
             dueAt = Math.min(
                     dueAt,
                     Math.max(
-                            expiresAt(marks.getFirst(), retention),
+                            expiresAt(oldestMarkMillis, retention),
                             lastCheckpointMillis + retention.checkpointIntervalMillis()));
         }
         return dueAt;
@@ -158,10 +183,11 @@ public final class LogSummary implements Encodable {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
         Snapshot trimTo = start;
         for (Mark mark : marks) {
-            if (timeMillis >= expiresAt(mark, retention)
-                    || totalBytes - mark.snapshot().totalBytes() >= retention.bytes()) {
-                trimTo = mark.snapshot();
+            if (timeMillis < expiresAt(mark.timeMillis(), retention)
+                    && totalBytes - mark.snapshot().totalBytes() < retention.bytes()) {
+                break;
             }
+            trimTo = mark.snapshot();
         }
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();
@@ -169,8 +195,8 @@ public final class LogSummary implements Encodable {
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. */
-    private static long expiresAt(Mark mark, Retention retention) {
-        return mark.timeMillis() + retention.millis() + 2 * retention.clockSlackMillis();
+    private static long expiresAt(long markMillis, Retention retention) {
+        return markMillis + retention.millis() + 2 * retention.clockSlackMillis();
     }
 
     public static LogSummary read(ByteReader in) {

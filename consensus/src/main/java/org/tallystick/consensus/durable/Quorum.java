@@ -42,7 +42,7 @@ public record Quorum(
     /** The proof for a leaf that at least {@code size} of the voters support. */
     public QuorumProof proofOf(int index) {
         Votes chosen = common != null ? common : choose(votes, size, index);
-        return new QuorumProof(phase, bundle.leaves().get(index), bundle.pathOf(index), chosen);
+        return new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), chosen);
     }
 
     private static Votes choose(List<SignedVote> votes, int size, int index) {

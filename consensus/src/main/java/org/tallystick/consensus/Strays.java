@@ -1,0 +1,63 @@
+package org.tallystick.consensus;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+
+/**
+ * One partition's batches that are held but not backed: those of abandoned views, which a later view may inherit, and
+ * those that came with a proof. In the normal case there are none.
+ */
+final class Strays {
+    /** @param chargedTo see {@link Custody} */
+    record Stray(Batch batch, int chargedTo) {}
+
+    private final Custody custody;
+    private final Map<Digest, Stray> byHash = new HashMap<>();
+
+    Strays(Custody custody) {
+        this.custody = custody;
+    }
+
+    boolean isEmpty() {
+        return byHash.isEmpty();
+    }
+
+    @Nullable
+    Batch get(Digest hash) {
+        Stray stray = byHash.get(hash);
+        return stray == null ? null : stray.batch();
+    }
+
+    /** Takes a batch over with its charge. Returns false if it was here already. */
+    boolean add(Batch batch, int chargedTo) {
+        return byHash.putIfAbsent(batch.hash(), new Stray(batch, chargedTo)) == null;
+    }
+
+    /** Hands a batch over with its charge. */
+    @Nullable
+    Stray take(Digest hash) {
+        return byHash.remove(hash);
+    }
+
+    /** Drops what can no longer be certified: rivals of the certified chain, and all that was built on them. */
+    void keepDescendantsOf(ChainHead certified, Predicate<Batch> hasHeldParent) {
+        List<Stray> lowestFirst = byHash.values().stream()
+                .sorted(Comparator.comparingLong(stray -> stray.batch().height()))
+                .toList();
+        for (Stray stray : lowestFirst) {
+            Batch batch = stray.batch();
+            if (batch.height() <= certified.height()
+                    || !(batch.header().parent().equals(certified.hash()) || hasHeldParent.test(batch))) {
+                byHash.remove(batch.hash());
+                custody.release(stray.chargedTo(), batch);
+            }
+        }
+    }
+}
