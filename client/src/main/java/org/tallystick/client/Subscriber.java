@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -177,27 +176,31 @@ public final class Subscriber implements AutoCloseable {
     private final class Receiver implements MessageHandler {
         @Override
         public void onMessage(Message message) {
-            pass(new Inbox.Item(message, null), message.positionAfter(), to -> to.onMessage(message));
+            pass(message, null, message.positionAfter());
         }
 
         @Override
         public void onGap(Gap gap) {
-            pass(new Inbox.Item(null, gap), gap.resumeAt(), to -> to.onGap(gap));
+            pass(null, gap, gap.resumeAt());
         }
 
-        private void pass(Inbox.Item item, Position after, Consumer<MessageHandler> call) {
+        private void pass(@Nullable Message message, @Nullable Gap gap, Position after) {
             synchronized (seeking) {
                 if (isSeeking(after.topicPartition())) {
                     return;
                 }
                 if (handler == null) {
-                    inbox.add(item);
+                    inbox.add(new Inbox.Item(message, gap));
                     return;
                 }
                 positions.put(after.topicPartition(), after);
             }
             try {
-                call.accept(handler);
+                if (message != null) {
+                    handler.onMessage(message);
+                } else {
+                    handler.onGap(Objects.requireNonNull(gap));
+                }
             } catch (RuntimeException e) {
                 LOG.log(
                         System.Logger.Level.ERROR,

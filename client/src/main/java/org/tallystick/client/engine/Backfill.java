@@ -23,7 +23,7 @@ final class Backfill {
     private static final long WORTHWHILE_BYTES = 64L * Limits.MIB;
 
     /** A member that sends ranges this large is probably working through a backlog. */
-    private static final int TELLING_RANGE_BYTES = 64 * Limits.KIB;
+    static final int TELLING_RANGE_BYTES = 64 * Limits.KIB;
 
     private static final int STRIPE_BYTES = 2 * Limits.MIB;
     private static final int RANGE_BYTES = 512 * Limits.KIB;
@@ -32,7 +32,7 @@ final class Backfill {
     private static final long LOOK_AGAIN_MICROS = Agenda.SECONDS;
     private static final long COOL_OFF_MICROS = 30 * Agenda.SECONDS;
 
-    private record Fetched(CertifiedRange range, Message.Source source) {}
+    private record Fetched(CertifiedRange range, int bytes, Message.Source source) {}
 
     private static final class Stripe {
         final long untilHeight;
@@ -74,13 +74,12 @@ final class Backfill {
         this.answerMicros = new long[context.roster.members().size()];
     }
 
-    /** Call with each range that a subscription delivers. A false claim of a backlog only ends in an empty answer. */
-    void consider(Link link, Cursor behind, CertifiedRange delivered) {
-        if (cursor != null || context.now() < lookAtMicros || delivered.sizeBytes() < TELLING_RANGE_BYTES) {
+    /** Call with each large range that a subscription delivers. A false claim of a backlog only ends in an empty answer. */
+    void consider(Link link, Cursor behind, long typicalBytes) {
+        if (cursor != null || context.now() < lookAtMicros) {
             return;
         }
         lookAtMicros = context.now() + LOOK_AGAIN_MICROS;
-        long typicalBytes = delivered.sizeBytes() / delivered.batches().size();
         link.ask(id -> new ToNode.HeadQuery(id, List.of(behind.partition)), answer -> {
             if (answer instanceof ToClient.Heads heads && !heads.heights().isEmpty()) {
                 long height = heads.heights().get(0).height();
@@ -133,8 +132,8 @@ final class Backfill {
         }
         Fetched next = first.fetched.poll();
         if (next != null) {
-            heldBytes -= next.range.sizeBytes();
-            feed.take(reading, next.range, next.source);
+            heldBytes -= next.bytes;
+            feed.take(reading, next.range, next.bytes, next.source);
             step.request();
         } else if (first.afterHeight >= first.untilHeight) {
             stripes.remove();
@@ -178,10 +177,11 @@ final class Backfill {
                     range.partition() == reading.partition && range.first().height() == request.afterHeight + 1,
                     "the batches do not start where they were asked to");
             context.verifier.verify(range);
-            stripe.fetched.add(new Fetched(range, link.source()));
+            int bytes = range.sizeBytes();
+            stripe.fetched.add(new Fetched(range, bytes, link.source()));
             stripe.afterHeight = range.last().height();
-            heldBytes += range.sizeBytes();
-            batchBytes = (3 * batchBytes + range.sizeBytes() / range.batches().size()) / 4;
+            heldBytes += bytes;
+            batchBytes = (3 * batchBytes + bytes / range.batches().size()) / 4;
             answerMicros[link.member] = 1 + (3 * answerMicros[link.member] + context.now() - request.atMicros) / 4;
         } else if (answer instanceof ToClient.Trimmed trimmed) {
             // What is held lies before the trim point, and is dropped with the rest: the gap begins at the cursor.

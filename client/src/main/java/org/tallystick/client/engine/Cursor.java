@@ -2,10 +2,8 @@ package org.tallystick.client.engine;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -16,12 +14,9 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it. */
@@ -177,24 +172,32 @@ final class Cursor {
     }
 
     /**
-     * Gives out the wanted messages of certified, linked batches that reach beyond the cursor.
+     * Moves past certified, linked batches that reach beyond the cursor.
      *
+     * @return their wanted messages, or null if there are none
      * @throws ClientException if they do not join on, which takes more liars than the exchange tolerates
      */
-    void advance(List<Batch> batches, Message.Source source, Consumer<Message> out) {
-        for (Batch batch : batches) {
-            if (batch.height() <= height) {
-                continue;
-            }
-            if (head != null && !head.isFollowedBy(batch.header())) {
-                throw diverged(Position.after(name, head));
-            }
-            if (!wantsNothingUpTo(batch.head())) {
-                unpack(batch, source, out);
-            }
-            startAt(batch.head());
-        }
+    @Nullable
+    Unpacker advance(List<Batch> batches, Message.Source source) {
         refusals = 0;
+        int next = 0;
+        while (next < batches.size() && batches.get(next).height() <= height) {
+            next++;
+        }
+        if (next == batches.size()) {
+            return null;
+        }
+        if (head != null && !head.isFollowedBy(batches.get(next).header())) {
+            throw diverged(Position.after(name, head));
+        }
+        // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
+        while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
+            next++;
+        }
+        Unpacker wanted =
+                next == batches.size() ? null : new Unpacker(context.roster, name, batches, next, nextOffset, source);
+        startAt(batches.get(batches.size() - 1).head());
+        return wanted;
     }
 
     /**
@@ -232,24 +235,5 @@ final class Cursor {
                 "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
                         + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
                         + " lied than the exchange tolerates. Nothing after it was read. Keep the position as evidence.");
-    }
-
-    private void unpack(Batch batch, Message.Source source, Consumer<Message> out) {
-        Roster roster = context.roster;
-        long offset = batch.header().firstOffset();
-        for (Slice slice : batch.slices()) {
-            PublisherId publisher = slice.header().publisher();
-            int member = publisher.app().member();
-            String memberName = member < roster.members().size() ? roster.memberName(member) : "member-" + member;
-            long sequence = slice.header().firstSequence();
-            for (ByteBuffer record : slice.records().views()) {
-                if (offset >= nextOffset) {
-                    var after = new Position(name, offset + 1, batch.head());
-                    out.accept(new Message(after, publisher, memberName, sequence, record, source));
-                }
-                offset++;
-                sequence++;
-            }
-        }
     }
 }

@@ -246,7 +246,8 @@ final class Feed implements Traffic {
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
         from.overdrafts = from.creditBytes > 0 ? 0 : from.overdrafts + 1;
         InvalidProofException.check(from.overdrafts <= MAX_OVERDRAFTS, "it delivers more than it was asked for");
-        from.creditBytes -= range.sizeBytes();
+        int bytes = range.sizeBytes();
+        from.creditBytes -= bytes;
         if (from.creditBytes <= windowBytes / 2) {
             subscribe.request();
         }
@@ -260,15 +261,20 @@ final class Feed implements Traffic {
             subscriber.stop(cursor, diverged);
             return;
         }
-        take(cursor, range, from.source());
-        backfill.consider(from, cursor, range);
+        take(cursor, range, bytes, from.source());
+        if (bytes >= Backfill.TELLING_RANGE_BYTES) {
+            backfill.consider(from, cursor, bytes / range.batches().size());
+        }
     }
 
     /** Call only with a range whose certificate has been verified. */
-    void take(Cursor cursor, CertifiedRange range, Message.Source source) {
+    void take(Cursor cursor, CertifiedRange range, int bytes, Message.Source source) {
         try {
-            cursor.advance(range.batches(), source, message -> subscriber.enqueue(cursor, message));
-            receivedBytes += range.sizeBytes();
+            Unpacker wanted = cursor.advance(range.batches(), source);
+            if (wanted != null) {
+                subscriber.enqueue(cursor, wanted);
+            }
+            receivedBytes += bytes;
         } catch (ClientException diverged) {
             subscriber.stop(cursor, diverged);
         }

@@ -72,6 +72,10 @@ final class GovernanceReader implements Traffic {
     private final Patience patience;
     private Catalog catalog;
     private boolean hasForgotten;
+
+    /** Only while it is reading, as every message of the client would otherwise pass through here. */
+    private boolean isOnRoute;
+
     private @Nullable Link link;
     private long subscriptionId;
     private boolean isSubscribed;
@@ -88,7 +92,6 @@ final class GovernanceReader implements Traffic {
         this.check = context.agenda.alarm(this::advance);
         this.forget = context.agenda.alarm(this::forget);
         this.patience = new Patience(context.agenda, PATIENCE_MICROS);
-        route.add(this);
     }
 
     /** Calls {@code outcome} once the goal holds, or there is assurance that it does not. */
@@ -99,6 +102,10 @@ final class GovernanceReader implements Traffic {
             Outcome outcome,
             Consumer<ClientException> onFailure) {
         waits.add(new Wait(goal, assurance, deadlineMicros, outcome, onFailure));
+        if (!isOnRoute) {
+            isOnRoute = true;
+            route.add(this);
+        }
         forget.cancel();
         advance.request();
     }
@@ -203,7 +210,8 @@ final class GovernanceReader implements Traffic {
             subscribe(null);
         }
         check.cancel();
-        route.withdraw(this);
+        isOnRoute = false;
+        route.remove(this);
         if (!hasForgotten && !context.isOffline) {
             forget.setIn(FORGET_MICROS);
         }

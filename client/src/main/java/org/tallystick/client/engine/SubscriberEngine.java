@@ -29,10 +29,10 @@ import org.tallystick.ledger.log.ChainHead;
 public final class SubscriberEngine {
     private static final long RESURVEY_MICROS = Agenda.SECONDS;
 
-    /** One of a message, a gap, and the error that follows the partition's last message. */
+    /** One of some messages, a gap, and the error that follows the partition's last message. */
     private record Item(
             Cursor cursor,
-            @Nullable Message message,
+            @Nullable Unpacker messages,
             @Nullable Gap gap,
             @Nullable ClientException error) {}
 
@@ -247,8 +247,8 @@ public final class SubscriberEngine {
         return isPaused;
     }
 
-    void enqueue(Cursor cursor, Message message) {
-        backlog.add(new Item(cursor, message, null, null));
+    void enqueue(Cursor cursor, Unpacker messages) {
+        backlog.add(new Item(cursor, messages, null, null));
         drain.request();
     }
 
@@ -266,14 +266,18 @@ public final class SubscriberEngine {
 
     private void drain() {
         ClientException lastError = null;
-        for (Item item; !isPaused && (item = backlog.poll()) != null; ) {
+        for (Item item; !isPaused && (item = backlog.peek()) != null; ) {
+            Message message = item.messages != null && item.cursor.isActive() ? item.messages.next() : null;
+            if (message != null) {
+                item.cursor.resumeAt = message.positionAfter();
+                handler.onMessage(message);
+                continue;
+            }
+            backlog.remove();
             if (!item.cursor.isActive()) {
                 continue;
             }
-            if (item.message != null) {
-                item.cursor.resumeAt = item.message.positionAfter();
-                handler.onMessage(item.message);
-            } else if (item.gap != null) {
+            if (item.gap != null) {
                 item.cursor.resumeAt = item.gap.resumeAt();
                 handler.onGap(item.gap);
             } else if (item.error != null && !item.error.equals(lastError)) {

@@ -8,6 +8,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * A verified message. Its record is decoded on first use, so a batch of records that unpack to a mebibyte each costs
@@ -19,7 +20,7 @@ public final class Message {
 
     private final Position after;
     private final PublisherId publisher;
-    private final String publisherMember;
+    private final Roster roster;
     private final long sequence;
     private final ByteBuffer record;
     private final Source source;
@@ -31,15 +32,10 @@ public final class Message {
     public record Source(int member, boolean possiblyStale) {}
 
     public Message(
-            Position after,
-            PublisherId publisher,
-            String publisherMember,
-            long sequence,
-            ByteBuffer record,
-            Source source) {
+            Position after, PublisherId publisher, Roster roster, long sequence, ByteBuffer record, Source source) {
         this.after = after;
         this.publisher = publisher;
-        this.publisherMember = publisherMember;
+        this.roster = roster;
         this.sequence = sequence;
         this.record = record;
         this.source = source;
@@ -82,7 +78,8 @@ public final class Message {
 
     /** The name of the member that issued the publisher's credential. */
     public String publisherMember() {
-        return publisherMember;
+        int member = publisher.app().member();
+        return member < roster.members().size() ? roster.memberName(member) : "member-" + member;
     }
 
     public String publisherApp() {
@@ -150,6 +147,6 @@ public final class Message {
 
     @Override
     public String toString() {
-        return topicPartition() + "@" + offset() + " from " + publisherMember + "/" + publisherApp();
+        return topicPartition() + "@" + offset() + " from " + publisherMember() + "/" + publisherApp();
     }
 }
