@@ -94,8 +94,11 @@ final class HeadWatch {
             link.fail(MemberChange.Reason.FROZEN, "it did not say how far its partitions have come");
             return true;
         }
-        // One that is cut off still knows something, so it stays until another may be tried.
-        if (link.standing() != null && link.standing() != Standing.CURRENT && context.now() >= recruitAtMicros) {
+        // One that is cut off still knows something, so it stays until another may be tried with some hope.
+        if (route.writer() != null
+                && link.standing() != null
+                && link.standing() != Standing.CURRENT
+                && context.now() >= recruitAtMicros) {
             route.reputations.mark(link.member, MemberChange.Reason.CUT_OFF);
             link.close();
             return true;

@@ -12,7 +12,7 @@ final class Lateness {
     private static final long CHECK_MICROS = 300 * Agenda.MILLIS;
 
     /** If later slices are acknowledged, the member relays, and it is more likely one leader that is late. */
-    private static final int LEADER_FACTOR = 3;
+    private static final long LEADER_EXTRA_MICROS = 1_500 * Agenda.MILLIS;
 
     /** A member that always takes over a quarter of the patience is slow too, if this goes on for so many slices. */
     private static final int SLUGGISH_DIVISOR = 4;
@@ -91,10 +91,11 @@ final class Lateness {
         watch();
         long sinceMicros = flights.iterator().next().waitingSinceMicros;
         long waitedMicros = context.now() - sinceMicros;
-        long allowedMicros = patience.micros() * (newestAcknowledgedMicros > sinceMicros ? LEADER_FACTOR : 1);
+        long allowedMicros = patience.micros() * route.patienceFactor()
+                + (newestAcknowledgedMicros > sinceMicros ? LEADER_EXTRA_MICROS : 0);
         if (waitedMicros > allowedMicros) {
             accuse("a publish has waited " + waitedMicros / Agenda.MILLIS + " ms for its acknowledgement");
-        } else if (isSluggish()) {
+        } else if (isSluggish() && route.patienceFactor() == 1) {
             accuse("its last " + sluggishSlices + " acknowledgements were all slow");
         } else if (waitedMicros < PATIENCE_MICROS && newestAcknowledgedMicros >= accusedAtMicros) {
             route.withdraw(accuser);

@@ -95,7 +95,8 @@ final class Liveness {
         String detail = "it has been silent for " + link.silenceMicros() / Agenda.MILLIS + " ms";
         if (unansweredMicros >= DEAD_MICROS) {
             link.fail(Reason.FROZEN, detail);
-        } else if (unansweredMicros >= patience.micros() && route.suspect(this, Reason.FROZEN, detail)) {
+        } else if (unansweredMicros >= patience.micros() * route.patienceFactor()
+                && route.suspect(this, Reason.FROZEN, detail)) {
             patience.ranOut();
         }
     }

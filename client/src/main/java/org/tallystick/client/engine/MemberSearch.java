@@ -19,6 +19,9 @@ final class MemberSearch {
     private static final long MAX_BACKOFF_UNCONNECTED_MICROS = Agenda.SECONDS;
     private static final long FIRST_BACKOFF_CONNECTED_MICROS = 2 * Agenda.SECONDS;
     private static final long MAX_BACKOFF_CONNECTED_MICROS = 8 * Agenda.SECONDS;
+    /** After an outage all clients connect and resend at once. One that gave up on a busy member would add to that. */
+    private static final int PATIENCE_FACTOR_AFTER_OUTAGE = 4;
+
     private static final long CALM_MICROS = 15 * Agenda.SECONDS;
 
     private final Context context;
@@ -31,6 +34,7 @@ final class MemberSearch {
 
     private final BitSet triedThisRound = new BitSet();
     private int tries;
+    private boolean isHomeFirst;
     private long triedAtMicros;
     private long backoffMicros;
     private @Nullable Link wayHome;
@@ -51,7 +55,8 @@ final class MemberSearch {
         if (context.now() - triedAtMicros > CALM_MICROS) {
             tries = 0;
         }
-        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectPatience.micros());
+        long waitMicros =
+                trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectPatience.micros() * patienceFactor());
         if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
             nextTry.setIn(triedAtMicros + waitMicros - context.now());
             return;
@@ -66,22 +71,42 @@ final class MemberSearch {
         tryNext();
     }
 
+    /** By how much to stretch the time that a member is given. Liars alone cannot fail so many tries. */
+    int patienceFactor() {
+        return isTroubleEverywhere() ? PATIENCE_FACTOR_AFTER_OUTAGE : 1;
+    }
+
+    private boolean isTroubleEverywhere() {
+        return tries > context.maxFaulty() + 1 && context.now() - triedAtMicros <= CALM_MICROS;
+    }
+
+    /** Takes the one last heard from, since another may have frozen together with the member in use. */
     private boolean adoptSideLink() {
+        Link best = null;
         for (int member : route.reputations.ranked()) {
             Link link = route.existingLink(member);
             if (link != null
                     && route.reputations.isClean(member)
                     && link.standing() == Standing.CURRENT
-                    && route.wouldPrefer(link)) {
-                adopt(link);
-                return true;
+                    && route.wouldPrefer(link)
+                    && (best == null || link.silenceMicros() < best.silenceMicros())) {
+                best = link;
             }
         }
-        return false;
+        if (best != null) {
+            adopt(best);
+        }
+        return best != null;
     }
 
     private void tryNext() {
-        Optional<Integer> member = nextCandidate();
+        // When all are down, home gets the first word each time, or most clients would have to move again afterwards.
+        isHomeFirst = !isHomeFirst
+                && isTroubleEverywhere()
+                && route.current() == null
+                && isCandidate(context.home)
+                && !route.reputations.isLiar(context.home);
+        Optional<Integer> member = isHomeFirst ? Optional.of(context.home) : nextCandidate();
         if (member.isEmpty()) {
             triedThisRound.clear();
             member = nextCandidate();
@@ -121,7 +146,7 @@ final class MemberSearch {
     private long nextBackoffMicros() {
         boolean isConnected = route.current() != null;
         int slowTries = Math.min(tries - context.maxFaulty() - (isConnected ? 0 : 1), 8);
-        if (slowTries <= 0) {
+        if (slowTries <= 0 || (isHomeFirst && !isConnected)) {
             return SPREAD_MICROS;
         }
         return isConnected

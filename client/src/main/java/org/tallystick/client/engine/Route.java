@@ -156,6 +156,10 @@ final class Route {
         }
     }
 
+    int patienceFactor() {
+        return search.patienceFactor();
+    }
+
     boolean isUnsatisfied() {
         return writer() == null || suspicion != null;
     }

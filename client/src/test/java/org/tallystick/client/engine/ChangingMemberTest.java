@@ -293,6 +293,24 @@ class ChangingMemberTest {
     }
 
     @Test
+    void afterABlackoutItGoesStraightHomeAndBearsWithABusyMember() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        var waiting = publisher.send(text("second"));
+        exchange.runFor(6_000);
+        int connections = exchange.connectionsAccepted();
+
+        exchange.isOrdering = false;
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(6_000);
+        exchange.isOrdering = true;
+        exchange.await(waiting);
+
+        assertThat(app.member).isEqualTo(HOME);
+        assertThat(exchange.connectionsAccepted()).isEqualTo(connections + 1);
+    }
+
+    @Test
     void aDeadMembersClientsSpreadOverTheOthers() {
         exchange.home().crashes();
         var members = new TreeSet<Integer>();
