@@ -33,15 +33,21 @@ final class TopicCommand {
                             description =
                                     "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
                     long bytes,
+            @Option(
+                            names = "--check-signatures",
+                            description =
+                                    "Every member checks every signature, so that no sender can disown a message. Slower.")
+                    boolean checksSignatures,
             @Mixin ProfileOptions profile) {
-        var request = new CreateTopic(name, partitions, new Retention(millis, bytes));
+        var request = new CreateTopic(name, partitions, new Retention(millis, bytes), checksSignatures);
         try (TallyClient client = profile.connect()) {
-            TopicCreation creation =
-                    client.createTopic(name, partitions, request.retention()).join();
+            TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
-            String shape =
-                    Text.count(topic.partitionCount(), "partition") + " and retention " + describe(topic.retention());
-            if (topic.partitionCount() != partitions || !topic.retention().equals(request.retention())) {
+            String shape = Text.count(topic.partitionCount(), "partition") + " and retention "
+                    + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "");
+            if (topic.partitionCount() != partitions
+                    || !topic.retention().equals(request.retention())
+                    || topic.checksSignatures() != checksSignatures) {
                 throw new CommandException("The topic " + name + " already exists with " + shape
                         + ", and was left as it is. Use it, or choose another name.");
             }

@@ -95,11 +95,16 @@ public final class TallyClient implements AutoCloseable {
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
         CreateTopic command;
         try {
-            command = new CreateTopic(name, partitionCount);
+            command = new CreateTopic(name, partitionCount, retention);
         } catch (MalformedException e) {
             throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
         }
-        return call(() -> driver.engine.createTopic(command.name(), command.partitionCount(), retention));
+        return createTopic(command);
+    }
+
+    /** For a topic with any option, such as {@link CreateTopic#checksSignatures}. */
+    public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
+        return call(() -> driver.engine.createTopic(command));
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */

@@ -7,8 +7,15 @@ import org.tallystick.ledger.log.Submission;
 
 /** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
 final class Backlog {
-    /** @param origin the member whose allowance it counts against: this one for a local client's */
-    record Request(Submission submission, int origin) {
+    /**
+     * @param origin the member whose allowance it counts against: this one for a local client's
+     * @param isSigned true if this node has checked the signature, and not only its own tag
+     */
+    record Request(Submission submission, int origin, boolean isSigned) {
+        int issuer() {
+            return header().publisher().app().member();
+        }
+
         SliceHeader header() {
             return submission.header();
         }

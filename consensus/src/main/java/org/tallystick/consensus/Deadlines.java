@@ -94,7 +94,10 @@ final class Deadlines {
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
                 chase(partition, backlog, waited, allowed);
-                isOverdue |= isLeaderDown || waited >= 2 * allowed;
+                // A tag convinces nobody else, so an honest leader may have had to drop an unchecked slice. Those that
+                // are shown it check its signature, and they are enough to replace a leader.
+                isOverdue |= isLeaderDown
+                        || (waited >= 2 * allowed && backlog.first().isSigned());
             } else if (waited >= 2 * allowed) {
                 requests.giveUp(partition, backlog);
                 backlogs.remove();
@@ -126,7 +129,7 @@ final class Deadlines {
             requests.resendToLeader(partition, backlog);
         }
         if (context.since(backlog.pushedAt) >= allowed && (isUnreachable || escalations.tryTake())) {
-            requests.pushLate(partition, backlog);
+            requests.pushLate(partition, backlog, isUnreachable || !peers.isFit(leader));
         }
     }
 

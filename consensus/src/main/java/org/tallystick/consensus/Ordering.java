@@ -208,6 +208,7 @@ final class Ordering {
             return Checkpoints.isValid(partition.chain, slot.batch, clock);
         }
         return slot.isAdmitted
+                && !(partition.checksSignatures && slot.hasTags)
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())

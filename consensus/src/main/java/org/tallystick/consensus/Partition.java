@@ -21,6 +21,9 @@ final class Partition {
     /** The governance height at which it was created. */
     final long createdAt;
 
+    /** True if its topic has every replica check every signature. Its slices travel without tags. */
+    final boolean checksSignatures;
+
     final Chain chain;
     /** Its leaves in unfinished rounds, lowest first. */
     final List<Slot> slots = new ArrayList<>(2);
@@ -59,7 +62,9 @@ final class Partition {
     private long inheritedHeight;
     private @Nullable Ballots ballots;
 
-    Partition(Context context, long createdAt, Retention retention, RecoveredPartition stored) {
+    Partition(
+            Context context, long createdAt, Retention retention, boolean checksSignatures, RecoveredPartition stored) {
+        this.checksSignatures = checksSignatures;
         this.context = context;
         this.id = stored.partition();
         this.createdAt = createdAt;

@@ -81,7 +81,10 @@ final class Partitions {
 
     private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
         var blank = new RecoveredPartition(id, 0, 0, null, Map.of(), List.of(), null, null, null, null);
-        var partition = new Partition(context, createdAt, catalog.retentionOf(id), stored.getOrDefault(id, blank));
+        boolean checksSignatures =
+                catalog.topicOf(id).filter(Topic::checksSignatures).isPresent();
+        var partition = new Partition(
+                context, createdAt, catalog.retentionOf(id), checksSignatures, stored.getOrDefault(id, blank));
         byId.put(id, partition);
         all.add(partition);
         return partition;

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -54,6 +55,7 @@ public final class Replica {
     private final HandBack handBack;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
+    private final Doubts doubts;
     private long tickedAt = Context.NEVER;
     private long nextHeartbeatAt = Context.NEVER;
     private long governanceFollowedUp;
@@ -81,6 +83,7 @@ public final class Replica {
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
         handBack = new HandBack(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
+        doubts = new Doubts(context, partitions, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
         partitions.all().forEach(Partition::markChanged);
     }
@@ -101,7 +104,7 @@ public final class Replica {
     /** A slice from a client of this node. */
     public void onSubmission(Authentic slice) {
         if (peers.standing() == Standing.CURRENT) {
-            requests.add(slice.submission(), context.self());
+            requests.add(slice, context.self());
         } else {
             context.effects.refused(slice.submission().header(), Refusal.UNAVAILABLE);
         }
@@ -111,8 +114,14 @@ public final class Replica {
         int sender = inspected.sender();
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
+        doubts.raise(inspected);
         switch (inspected.message()) {
-            case Relay relay -> relay.submissions().forEach(submission -> requests.add(submission, sender));
+            case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
+            case Doubt doubt -> {
+                if (inspected.isProofOfMalice()) {
+                    doubts.onProofOfMalice(doubt);
+                }
+            }
             case Proposal proposal -> {
                 if (context.canTakeProposals()) {
                     ordering.onProposal(sender, proposal, inspected.admitted());

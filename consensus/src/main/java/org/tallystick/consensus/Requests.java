@@ -2,19 +2,24 @@ package org.tallystick.consensus;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
-import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 
 /** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
 final class Requests {
     private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
+
+    /** Long enough for all that the inspector let through before it began to check a member's signatures. */
+    private static final long DISTRUST_MICROS = 60_000_000;
 
     private final Context context;
     private final Partitions partitions;
@@ -27,17 +32,25 @@ final class Requests {
 
     private long earlyBytes;
 
+    /** By member. */
+    private final long[] distrustedUntil;
+
     Requests(Context context, Partitions partitions, Patience patience, Relays relays) {
         this.context = context;
         this.partitions = partitions;
         this.patience = patience;
         this.relays = relays;
         this.allowances = new Allowances(context.seat);
+        distrustedUntil = new long[context.seat.size()];
+        Arrays.fill(distrustedUntil, Context.NEVER);
     }
 
     /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
-    void add(Submission submission, int origin) {
-        var request = new Backlog.Request(submission, origin);
+    void add(Authentic slice, int origin) {
+        add(new Backlog.Request(slice.submission(), origin, slice.isSigned()));
+    }
+
+    private void add(Backlog.Request request) {
         SliceHeader header = request.header();
         Partition partition = partitions.get(header.partition());
         if (partition == null) {
@@ -48,16 +61,30 @@ final class Requests {
             }
         } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
             refuse(request, Refusal.DISK_FULL);
+        } else if (!isCheckedEnough(partition, request)) {
+            refuse(request, Refusal.BUSY);
         } else {
             queue(partition, request);
         }
+    }
+
+    /** An honest sender fails this only if the inspector had not yet heard of the topic, or of the member's malice. */
+    private boolean isCheckedEnough(Partition partition, Backlog.Request request) {
+        if (partition.checksSignatures) {
+            return request.submission().admission().tags().length == 0;
+        }
+        return request.isSigned() || context.now >= distrustedUntil[request.issuer()];
     }
 
     private void queue(Partition partition, Backlog.Request request) {
         SliceHeader header = request.header();
         Backlog backlog = partition.backlogs.get(header.publisher());
         Backlog.Request rival = backlog == null ? null : backlog.byFirstSequence.get(header.firstSequence());
-        if (rival != null && !replaces(request, rival)) {
+        if (backlog != null && rival != null && !replaces(request, rival)) {
+            if (request.isSigned() && !rival.isSigned() && isSameSlice(request, rival)) {
+                backlog.byFirstSequence.put(
+                        header.firstSequence(), new Backlog.Request(rival.submission(), rival.origin(), true));
+            }
             return;
         }
         boolean isNext = isNext(partition, request);
@@ -86,7 +113,20 @@ final class Requests {
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
     private boolean replaces(Backlog.Request request, Backlog.Request rival) {
         int bySession = Long.compare(request.header().session(), rival.header().session());
-        return bySession > 0 || (bySession == 0 && isLocal(request) && !isLocal(rival));
+        if (bySession != 0) {
+            return bySession > 0;
+        }
+        if (isLocal(request) != isLocal(rival)) {
+            return isLocal(request);
+        }
+        return request.isSigned() && !rival.isSigned() && !isSameSlice(request, rival);
+    }
+
+    private static boolean isSameSlice(Backlog.Request one, Backlog.Request other) {
+        return one.submission()
+                .slice()
+                .digest()
+                .equals(other.submission().slice().digest());
     }
 
     private void keepEarly(Backlog.Request request) {
@@ -105,7 +145,37 @@ final class Requests {
         List<Backlog.Request> again = List.copyOf(early);
         early.clear();
         earlyBytes = 0;
-        again.forEach(request -> add(request.submission(), request.origin()));
+        again.forEach(this::add);
+    }
+
+    void distrustTagsOf(int issuer) {
+        distrustedUntil[issuer] = context.now + DISTRUST_MICROS;
+    }
+
+    /**
+     * Drops the slices of that member's apps whose signatures are unchecked. The good ones are sent again, and checked then.
+     * Returns true if any slice of that member's was waiting.
+     */
+    boolean dropUnsigned(Partition partition, int issuer) {
+        boolean hadSlices = false;
+        for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+            Backlog backlog = backlogs.next();
+            if (backlog.first().issuer() != issuer) {
+                continue;
+            }
+            hadSlices = true;
+            for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
+                if (!request.isSigned()) {
+                    backlog.byFirstSequence.remove(request.header().firstSequence());
+                    allowances.release(request);
+                    refuse(request, Refusal.BUSY);
+                }
+            }
+            if (backlog.byFirstSequence.isEmpty()) {
+                backlogs.remove();
+            }
+        }
+        return hadSlices;
     }
 
     void onCertified(Partition partition, List<Batch> batches) {
@@ -125,7 +195,7 @@ final class Requests {
         partition.backlogs.values().forEach(backlog -> waiting.addAll(backlog.byFirstSequence.values()));
         partition.backlogs.clear();
         waiting.forEach(allowances::release);
-        waiting.forEach(request -> add(request.submission(), request.origin()));
+        waiting.forEach(this::add);
     }
 
     private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
@@ -166,16 +236,21 @@ final class Requests {
         sendLocal(partition.leader(), backlog);
     }
 
-    /** A late slice goes from its home to every replica, so that a leader that ignores it is seen by all to do so (P6). */
-    void pushLate(Partition partition, Backlog backlog) {
+    /**
+     * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its
+     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader.
+     */
+    void pushLate(Partition partition, Backlog backlog, boolean isLeaderDown) {
         backlog.pushedAt = context.now;
         Backlog.Request first = backlog.first();
         if (!isLocal(first)) {
             relays.send(partition.leader(), first.submission());
         }
-        for (int member = 0; member < context.seat.size(); member++) {
-            if (member != partition.leader() && (isLocal(first) || partition.leader() == context.self())) {
-                relays.send(member, first.submission());
+        if (isLocal(first) || partition.leader() == context.self() || (!first.isSigned() && !isLeaderDown)) {
+            for (int member = 0; member < context.seat.size(); member++) {
+                if (member != partition.leader()) {
+                    relays.send(member, first.submission(), !isLeaderDown);
+                }
             }
         }
     }

@@ -17,6 +17,8 @@ final class Slot {
     final Batch batch;
     /** True if its slices are known to come from their publishers. */
     final boolean isAdmitted;
+    /** True if a tag may have stood in for a signature. */
+    final boolean hasTags;
 
     /** Null until the governance log has created it here. */
     @Nullable
@@ -33,6 +35,7 @@ final class Slot {
         this.index = index;
         this.batch = entry.batch();
         this.leaf = Leaf.of(entry.view(), batch);
+        this.hasTags = entry.hasTags();
         this.isAdmitted = isAdmitted;
     }
 

@@ -29,6 +29,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Admission;
@@ -70,6 +71,7 @@ final class MemoryGroup {
     private final List<SigningKey> authorities;
     private final PrivateKeys appKeys = PrivateKeys.generate(random);
     private final Credential credential;
+    private final Map<AppId, List<TagKey>> tagKeysByApp = new HashMap<>();
     private long order;
 
     MemoryGroup(int size) {
@@ -109,11 +111,12 @@ final class MemoryGroup {
                 .toList();
         List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
         Host host = hosts.get(home);
+        List<TagKey> tagKeys = tagKeysOf(credential.app());
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
                 host.replica.onSubmission(host.inspector
-                        .inspect(new Submission(slice, Admission.of(credential, List.of(), slice)))
+                        .inspect(new Submission(slice, Admission.of(credential, tagKeys, slice)), false)
                         .orElseThrow());
             }
         });
@@ -133,10 +136,21 @@ final class MemoryGroup {
                         new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
                 .toList();
         List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        List<TagKey> tagKeys = tagKeysOf(issued.app());
         return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
-                .map(slice -> new Submission(slice, Admission.of(issued, List.of(), slice)))
+                .map(slice -> new Submission(slice, Admission.of(issued, tagKeys, slice)))
                 .toList();
+    }
+
+    private List<TagKey> tagKeysOf(AppId app) {
+        return tagKeysByApp.computeIfAbsent(
+                app,
+                _ -> keys.stream()
+                        .map(node -> appKeys.agreement()
+                                .agree(node.publicKeys().agreement(), roster.exchange(), app)
+                                .orElseThrow())
+                        .toList());
     }
 
     long wallMillis() {
@@ -187,7 +201,7 @@ final class MemoryGroup {
         Host(int member) {
             this.member = member;
             var seat = new Seat(roster, 0, member);
-            inspector = new Inspector(seat, keys.get(member).agreement(), signatures);
+            inspector = new Inspector(seat, keys.get(member).agreement(), signatures, () -> now);
             notary = new Notary(seat, keys.get(member).signing(), this::sync);
             replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
             later(0, () -> {});
@@ -205,7 +219,7 @@ final class MemoryGroup {
         }
 
         Authentic inspect(Submission slice) {
-            return inspector.inspect(slice).orElseThrow();
+            return inspector.inspect(slice, false).orElseThrow();
         }
 
         /** Signs a statement that the replica never made, and sends it to its peers. */

@@ -30,8 +30,11 @@ final class ClientMessageSubject implements Subject {
     private final Roster roster = Recording.FOUNDERS.roster();
     private final SignatureCache signatures = new SignatureCache(4096);
     private final Verifier verifier = new Verifier(roster, signatures);
-    private final Inspector inspector =
-            new Inspector(new Seat(roster, 0, 0), Recording.FOUNDERS.nodeKeys(0).agreement(), signatures);
+    private final Inspector inspector = new Inspector(
+            new Seat(roster, 0, 0),
+            Recording.FOUNDERS.nodeKeys(0).agreement(),
+            signatures,
+            () -> System.nanoTime() / 1000);
 
     @Override
     public List<byte[]> seeds() {
@@ -62,7 +65,7 @@ final class ClientMessageSubject implements Subject {
     private void inspect(ToNode request) {
         if (request instanceof ToNode.Publish publish) {
             publish.submissions().stream()
-                    .filter(submission -> inspector.inspect(submission).isPresent())
+                    .filter(submission -> inspector.inspect(submission, false).isPresent())
                     .forEach(submission -> Subject.require(
                             truth.chronicle.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
         }

@@ -17,7 +17,8 @@ final class PeerMessageSubject implements Subject {
     private final Inspector inspector = new Inspector(
             new Seat(Recording.FOUNDERS.roster(), 0, 0),
             Recording.FOUNDERS.nodeKeys(0).agreement(),
-            new SignatureCache(4096));
+            new SignatureCache(4096),
+            () -> System.nanoTime() / 1000);
 
     @Override
     public List<byte[]> seeds() {

@@ -91,7 +91,15 @@ public final class Node implements AutoCloseable {
         NodeConfig.Threads threads = config.threads();
         var self = Identity.ofNode(
                 seat.roster(), seat.groupId(), seat.member(), config.keys().signing());
-        var inspector = new Inspector(seat, config.keys().agreement(), new SignatureCache(REMEMBERED_SIGNATURES));
+        var inspector = new Inspector(
+                seat,
+                config.keys().agreement(),
+                new SignatureCache(REMEMBERED_SIGNATURES),
+                () -> System.nanoTime() / 1000);
+        statistics.gauge("signatures.envelopes-checked", inspector::envelopeChecks);
+        statistics.gauge("signatures.slices-checked", inspector::publisherChecks);
+        statistics.gauge("signatures.credentials-checked", inspector::credentialChecks);
+        statistics.gauge("signatures.members-suspected", inspector::suspectedMembers);
         Store store = own(
                 DataFolder.open(config.dataFolder(), seat, StoreOptions.DEFAULT, wiring::disk, LOG::info),
                 Store::close);

@@ -1,12 +1,15 @@
 package org.tallystick.serving;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.tallystick.ledger.governance.Topic;
 
 /** The partitions that this node hosts, and how far each has been announced as certified. */
 final class Heights {
     /** By partition ID: the height plus one, so that 0 stands for a partition that is not hosted. */
     private long[] entries = new long[0];
+
+    private final BitSet checkingSignatures = new BitSet();
 
     boolean isHosted(int partition) {
         return partition < entries.length && entries[partition] > 0;
@@ -17,7 +20,13 @@ final class Heights {
         return isHosted(partition) ? entries[partition] - 1 : 0;
     }
 
+    boolean checksSignatures(int partition) {
+        return checkingSignatures.get(partition);
+    }
+
     void add(Topic topic) {
+        checkingSignatures.set(
+                topic.firstPartition(), topic.firstPartition() + topic.partitionCount(), topic.checksSignatures());
         for (int index = 0; index < topic.partitionCount(); index++) {
             raise(topic.partitionId(index), 0);
         }
@@ -33,6 +42,7 @@ final class Heights {
     Heights copy() {
         var copy = new Heights();
         copy.entries = entries.clone();
+        copy.checkingSignatures.or(checkingSignatures);
         return copy;
     }
 }

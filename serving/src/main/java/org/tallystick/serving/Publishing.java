@@ -58,7 +58,11 @@ final class Publishing {
             publishers.add(publisher);
             shard.acknowledgements.add(publisher, session);
         }
-        Authentic slice = shard.inspector.inspect(submission).orElse(null);
+        Authentic slice = shard.inspector
+                .inspect(
+                        submission,
+                        shard.heights.checksSignatures(submission.header().partition()))
+                .orElse(null);
         if (slice == null) {
             return Refusal.NOT_AUTHENTIC;
         }

@@ -98,7 +98,7 @@ final class FakeNode implements ServingHost, ShardThread {
             nodes.add(new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address));
         }
         seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
-        inspector = new Inspector(seat, AgreementSecret.generate(random), new SignatureCache(16));
+        inspector = new Inspector(seat, AgreementSecret.generate(random), new SignatureCache(16), () -> 0);
         customs = issue(seat.roster(), authorities.getFirst(), "customs", random);
         bank = issue(seat.roster(), authorities.getFirst(), "bank", random);
         serving = new Serving(seat, RecoveredState.EMPTY, inspector, history, this, List.of(this));

@@ -44,7 +44,7 @@ public final class PeerLies {
             }
         } else if (message instanceof Relay relay && liar.switches().isOn(Fault.CENSOR)) {
             List<Submission> kept = liar.uncensored(relay.submissions());
-            return kept.isEmpty() ? null : new Relay(kept);
+            return kept.isEmpty() ? null : new Relay(kept, relay.isLate());
         }
         return message;
     }

@@ -74,7 +74,8 @@ final class Cast {
     }
 
     Inspector inspector(int member) {
-        return new Inspector(new Seat(roster, 0, member), nodeKeys.get(member).agreement(), new SignatureCache(100));
+        return new Inspector(
+                new Seat(roster, 0, member), nodeKeys.get(member).agreement(), new SignatureCache(100), () -> 0);
     }
 
     Verifier verifier() {

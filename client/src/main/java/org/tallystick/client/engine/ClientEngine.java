@@ -72,7 +72,11 @@ public final class ClientEngine {
     }
 
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
-        return topics.create(new CreateTopic(name, partitionCount, retention));
+        return createTopic(new CreateTopic(name, partitionCount, retention));
+    }
+
+    public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
+        return topics.create(command);
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */

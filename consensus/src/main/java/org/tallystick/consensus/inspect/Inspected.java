@@ -1,18 +1,25 @@
 package org.tallystick.consensus.inspect;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.PeerMessage;
 
 /** A peer's message that has passed every check that needs no state. Only the {@link Inspector} makes one. */
 public final class Inspected {
     private final int sender;
     private final PeerMessage message;
-    private final BitSet admitted;
 
-    Inspected(int sender, PeerMessage message, BitSet admitted) {
+    // The inspector fills these in before it hands the object on.
+    BitSet admitted = new BitSet(0);
+    List<Authentic> slices = List.of();
+    boolean isProofOfMalice;
+    private final List<Doubt> doubts = new ArrayList<>(0);
+
+    Inspected(int sender, PeerMessage message) {
         this.sender = sender;
         this.message = message;
-        this.admitted = admitted;
     }
 
     public int sender() {
@@ -26,5 +33,26 @@ public final class Inspected {
     /** For a proposal: the entries whose slices all come from their publishers. */
     public BitSet admitted() {
         return admitted;
+    }
+
+    /** For a relay: the slices that come from their publishers. */
+    public List<Authentic> slices() {
+        return slices;
+    }
+
+    /** For a proposal or a relay: slices that could not be accepted, at most one of each member's apps. */
+    public List<Doubt> doubts() {
+        return doubts;
+    }
+
+    /** For a doubt: true if it has just made this node suspect the apps of the slice's member. */
+    public boolean isProofOfMalice() {
+        return isProofOfMalice;
+    }
+
+    void add(Doubt doubt) {
+        if (doubts.stream().noneMatch(other -> other.issuer() == doubt.issuer())) {
+            doubts.add(doubt);
+        }
     }
 }

@@ -6,9 +6,13 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -28,7 +32,6 @@ import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -39,42 +42,43 @@ import org.tallystick.ledger.proof.Verifier;
 
 /**
  * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this
- * costly work is done on the network threads. An honest peer's message never fails here.
+ * costly work is done on the network threads. An honest peer's message never fails here, though a slice in it may.
  */
 public final class Inspector {
-    private static final BitSet NONE = new BitSet(0);
 
     private final Seat seat;
     private final Verifier verifier;
+    private final KnownApps apps;
     private final Publishers publishers;
+    private final LongAdder envelopeChecks = new LongAdder();
 
-    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures) {
+    /** @param clockMicros monotonic */
+    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
         this.seat = seat;
         this.verifier = new Verifier(seat.roster(), signatures);
-        this.publishers = new Publishers(seat, secret, signatures);
+        this.apps = new KnownApps(seat, secret);
+        this.publishers = new Publishers(seat, apps, clockMicros);
     }
 
     /** Checks a local client's slice. Empty means {@link Refusal#NOT_AUTHENTIC}. */
-    public Optional<Authentic> inspect(Submission submission) {
-        return publishers.isSigned(submission) ? Optional.of(new Authentic(submission)) : Optional.empty();
+    public Optional<Authentic> inspect(Submission submission, boolean topicChecksSignatures) {
+        return Optional.ofNullable(publishers.fromClient(submission, topicChecksSignatures));
     }
 
     /** Checks a message from {@code sender}, whom the link has authenticated. */
     public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
         check(sender != seat.member(), "a message claims to come from this node");
-        BitSet admitted = NONE;
+        var result = new Inspected(sender, message);
         switch (message) {
-            case Proposal proposal -> admitted = admittedEntries(sender, proposal);
+            case Proposal proposal -> result.admitted = admittedEntries(proposal, result);
             case Envelope envelope -> {
                 check(envelope.signer() == sender, "an envelope is another member's");
+                envelopeChecks.increment();
                 verifier.verifyEnvelope(
                         seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
             }
-            case Relay relay -> {
-                for (Submission submission : relay.submissions()) {
-                    check(publishers.isSigned(submission), "a relayed slice is not its publisher's");
-                }
-            }
+            case Relay relay -> publishers.inspect(relay, result);
+            case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
             case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
             case NewViews views -> {
                 for (NewView view : views.views()) {
@@ -92,10 +96,28 @@ public final class Inspector {
             }
             case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
         }
-        return new Inspected(sender, message, admitted);
+        return result;
     }
 
-    private BitSet admittedEntries(int sender, Proposal proposal) throws InvalidProofException {
+    public long envelopeChecks() {
+        return envelopeChecks.sum();
+    }
+
+    /** How many slices it has had to judge by their signature. */
+    public long publisherChecks() {
+        return publishers.signatureChecks();
+    }
+
+    public long credentialChecks() {
+        return apps.credentialChecks();
+    }
+
+    /** For how many members it takes no app's tag in place of the signature. */
+    public long suspectedMembers() {
+        return IntStream.range(0, seat.size()).filter(publishers::suspects).count();
+    }
+
+    private BitSet admittedEntries(Proposal proposal, Inspected result) throws InvalidProofException {
         var admitted = new BitSet();
         var partitions = new HashSet<Integer>();
         for (int i = 0; i < proposal.entries().size(); i++) {
@@ -103,29 +125,17 @@ public final class Inspector {
             BatchHeader header = entry.batch().header();
             check(partitions.add(header.partition()), "a proposal names a partition twice");
             check(
-                    Succession.leader(header.partition(), entry.view(), seat.size()) == sender,
+                    Succession.leader(header.partition(), entry.view(), seat.size()) == result.sender(),
                     "a proposal is not its leader's");
             check(
                     header.group() == seat.groupId()
                             && header.epoch() == seat.roster().epoch(),
                     "a batch is for another group or epoch");
-            if (!entry.admissions().isEmpty()) {
-                verifyAdmissions(entry);
+            if (!entry.admissions().isEmpty() && publishers.admits(entry, result)) {
                 admitted.set(i);
             }
         }
         return admitted;
-    }
-
-    private void verifyAdmissions(Proposal.Entry entry) throws InvalidProofException {
-        List<Slice> slices = entry.batch().slices();
-        check(entry.admissions().size() == slices.size(), "a batch lacks admissions");
-        for (int i = 0; i < slices.size(); i++) {
-            check(
-                    publishers.isTaggedOrSigned(
-                            new Submission(slices.get(i), entry.admissions().get(i))),
-                    "a proposed slice is not its publisher's");
-        }
     }
 
     private void verifySurvey(Heartbeat.@Nullable Survey survey) throws InvalidProofException {

@@ -1,85 +1,189 @@
 package org.tallystick.consensus.inspect;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Optional;
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.ledger.crypto.AgreementSecret;
-import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.consensus.inspect.KnownApps.App;
+import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
-import org.tallystick.ledger.crypto.TagKey;
-import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
-import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.proof.InvalidProofException;
 
-/** Decides whether a slice comes from its publisher. Remembers credentials, because a new one is costly. Thread-safe. */
+/**
+ * Decides whether a slice comes from its publisher: by this node's tag if that will do, and else by the signature. Only
+ * the app and this node know the tag's key, so it proves as much, but to this node alone. Thread-safe.
+ */
 final class Publishers {
-    private static final int REMEMBERED_CREDENTIALS = 100_000;
+    private static final long SUSPICION_MICROS = 3_600_000_000L;
+    private static final long UNSUSPECTED = Long.MIN_VALUE;
 
-    /** Keeps the key object too, because its first use is slow. */
-    private record Known(VerifyingKey key, Optional<TagKey> tagKey) {}
+    /** The slices of one request share a signature, and arrive together. */
+    private static final int REMEMBERED_SIGNATURES = 1 << 14;
+
+    /** A member's apps may take about a twentieth of a core with slices that lack this node's tag. */
+    private static final int UNTAGGED_PER_SECOND = 1_000;
+
+    /** An honest peer passes bad signatures on for one round trip, until a doubt reaches it. */
+    private static final int BAD_SIGNATURES_AT_ONCE = 8_192;
+
+    private static final int BAD_SIGNATURES_PER_SECOND = 50;
 
     private final Seat seat;
-    private final AgreementSecret secret;
-    private final SignatureCache signatures;
-    // Keyed by the whole credential, signature and all, so that the verdict never depends on what is remembered.
-    private final Cache<Credential, Known> known = Caffeine.newBuilder()
-            .maximumSize(REMEMBERED_CREDENTIALS)
-            .executor(Runnable::run)
-            .build();
+    private final KnownApps apps;
+    private final LongSupplier clockMicros;
+    private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
+    private final Budgets untaggedByIssuer;
+    private final Budgets badSignaturesByPeer;
+    private final AtomicLongArray suspectedUntil;
+    private final LongAdder signatureChecks = new LongAdder();
 
-    Publishers(Seat seat, AgreementSecret secret, SignatureCache signatures) {
+    Publishers(Seat seat, KnownApps apps, LongSupplier clockMicros) {
         this.seat = seat;
-        this.secret = secret;
-        this.signatures = signatures;
-    }
-
-    /** The check that every honest member is sure to agree with. */
-    boolean isSigned(Submission submission) {
-        Known app = lookUp(submission);
-        return app != null && isSignedBy(app, submission.slice());
-    }
-
-    /** The cheap check. Only the app and this node know the tag's key, so it proves as much to this node. */
-    boolean isTaggedOrSigned(Submission submission) {
-        Known app = lookUp(submission);
-        if (app == null) {
-            return false;
+        this.apps = apps;
+        this.clockMicros = clockMicros;
+        untaggedByIssuer = new Budgets(seat.size(), UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND, clockMicros);
+        badSignaturesByPeer = new Budgets(seat.size(), BAD_SIGNATURES_PER_SECOND, BAD_SIGNATURES_AT_ONCE, clockMicros);
+        suspectedUntil = new AtomicLongArray(seat.size());
+        for (int member = 0; member < seat.size(); member++) {
+            suspectedUntil.set(member, UNSUSPECTED);
         }
+    }
+
+    long signatureChecks() {
+        return signatureChecks.sum();
+    }
+
+    /** The connection has shown that the app itself is sending this. */
+    @Nullable
+    Authentic fromClient(Submission submission, boolean topicChecksSignatures) {
         Slice slice = submission.slice();
-        return (app.tagKey().isPresent()
-                        && submission
-                                .admission()
-                                .hasValidTag(seat.member(), app.tagKey().get(), slice))
-                || isSignedBy(app, slice);
-    }
-
-    private boolean isSignedBy(Known app, Slice slice) {
-        Authorship authorship = slice.authorship();
-        return signatures.verifies(
-                app.key(), authorship.signedMessage(seat.roster().exchange(), slice.header()), authorship.signature());
-    }
-
-    /** Null if no credential entitles anyone to this slice. */
-    private @Nullable Known lookUp(Submission submission) {
-        Records records = submission.slice().records();
-        if (submission.header().partition() == Catalog.GOVERNANCE_PARTITION
-                && records.sizeBytes() > records.count() * Catalog.MAX_COMMAND_BYTES) {
+        Admission admission = submission.admission();
+        App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
+        if (app == null || app.isBarred) {
             return null;
         }
-        Credential credential = submission.credential();
-        Known app = known.getIfPresent(credential);
-        if (app == null && credential.isValidIn(seat.roster())) {
-            PublicKeys keys = credential.app().keys();
-            app = new Known(
-                    keys.signing(), secret.agree(keys.agreement(), seat.roster().exchange(), credential.app()));
-            known.put(credential, app);
+        boolean isTagged = app.hasTagged(slice.digest(), admission, seat.member());
+        if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
+            return new Authentic(submission, false);
+        }
+        if (!isTagged && !untaggedByIssuer.tryTake(app.issuer)) {
+            return null;
+        }
+        if (!isSigned(app, slice.header(), slice.authorship())) {
+            if (isTagged) {
+                app.isBarred = true;
+            }
+            return null;
+        }
+        // Without tags, every other replica has to check the signature too.
+        return new Authentic(topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, true);
+    }
+
+    /** A late slice may get a leader blamed, so it must be one that every honest member would accept. */
+    void inspect(Relay relay, Inspected result) throws InvalidProofException {
+        var slices = new ArrayList<Authentic>(relay.submissions().size());
+        for (Submission submission : relay.submissions()) {
+            Slice slice = submission.slice();
+            App app = appOf(slice, submission.admission());
+            if (!relay.isLate() && !suspects(app.issuer) && isVouchedByTag(app, slice, submission.admission())) {
+                slices.add(new Authentic(submission, false));
+            } else if (isSignedOrDoubt(app, slice, submission.admission(), result)) {
+                slices.add(new Authentic(submission, true));
+            }
+        }
+        result.slices = slices;
+    }
+
+    /** A follower takes even a suspect's tag. To refuse what the leader took would only leave the batch stuck. */
+    boolean admits(Proposal.Entry entry, Inspected result) throws InvalidProofException {
+        List<Slice> slices = entry.batch().slices();
+        check(entry.admissions().size() == slices.size(), "a batch lacks admissions");
+        for (int i = 0; i < slices.size(); i++) {
+            Slice slice = slices.get(i);
+            Admission admission = entry.admissions().get(i);
+            App app = appOf(slice, admission);
+            if (!isVouchedByTag(app, slice, admission) && !isSignedOrDoubt(app, slice, admission, result)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * The tag covers the signature, and nobody else could have made it, so a good tag on a bad signature is the app's own
+     * doing. Its member can issue any number of apps, so the suspicion falls on all of them.
+     */
+    boolean provesMalice(Doubt doubt) throws InvalidProofException {
+        App app = apps.find(doubt.header().publisher(), doubt.admission());
+        if (app == null) {
+            throw new InvalidProofException("a doubted slice has no valid credential");
+        }
+        if (suspects(app.issuer)
+                || !app.hasTagged(
+                        Slice.digestOf(doubt.header(), doubt.authorship()), doubt.admission(), seat.member())) {
+            return false;
+        }
+        check(!isSigned(app, doubt.header(), doubt.authorship()), "a doubted slice is well signed");
+        suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
+        return true;
+    }
+
+    boolean suspects(int member) {
+        long until = suspectedUntil.get(member);
+        return until != UNSUSPECTED && clockMicros.getAsLong() < until;
+    }
+
+    /** Every honest member judges a credential alike, so none passes on a slice that fails here. */
+    private App appOf(Slice slice, Admission admission) throws InvalidProofException {
+        App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
+        if (app == null) {
+            throw new InvalidProofException("no credential entitles anyone to a slice");
         }
         return app;
+    }
+
+    private boolean isVouchedByTag(App app, Slice slice, Admission admission) {
+        return !isGovernance(slice) && app.hasTagged(slice.digest(), admission, seat.member());
+    }
+
+    /** The sender may be honest, and have been misled by a tag that was good for it. */
+    private boolean isSignedOrDoubt(App app, Slice slice, Admission admission, Inspected result)
+            throws InvalidProofException {
+        if (isSigned(app, slice.header(), slice.authorship())) {
+            return true;
+        }
+        check(badSignaturesByPeer.tryTake(result.sender()), "it keeps passing on slices with bad signatures");
+        result.add(Doubt.of(slice, admission));
+        return false;
+    }
+
+    private boolean isSigned(App app, SliceHeader header, Authorship authorship) {
+        byte[] message = authorship.signedMessage(seat.roster().exchange(), header);
+        Signature signature = authorship.signature();
+        signatureChecks.increment();
+        return signatures.verifies(app.key, message, signature);
+    }
+
+    private static boolean isGovernance(Slice slice) {
+        return slice.header().partition() == Catalog.GOVERNANCE_PARTITION;
+    }
+
+    private static boolean isOversizedCommand(Slice slice) {
+        return isGovernance(slice)
+                && slice.records().sizeBytes() > slice.records().count() * Catalog.MAX_COMMAND_BYTES;
     }
 }

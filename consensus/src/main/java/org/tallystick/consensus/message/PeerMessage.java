@@ -16,7 +16,8 @@ public sealed interface PeerMessage extends Encodable
                 ViewQuery,
                 Rejoin,
                 HistoryQuery,
-                HistoryReply {
+                HistoryReply,
+                Doubt {
     Lane lane();
 
     /** Reads and hashes a message. It proves nothing yet: that is the inspector's work. */
@@ -33,6 +34,7 @@ public sealed interface PeerMessage extends Encodable
             case Rejoin.TYPE -> Rejoin.readBody(in);
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
+            case Doubt.TYPE -> Doubt.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

@@ -16,6 +16,16 @@ public final class Proposal implements PeerMessage {
 
     /** One batch, with an admission for each of its slices, or with none if it is inherited from an earlier view. */
     public record Entry(long view, Batch batch, List<Admission> admissions) implements Encodable {
+        /** False if every follower has to check the signatures. */
+        public boolean hasTags() {
+            for (Admission admission : admissions) {
+                if (admission.tags().length > 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         static Entry read(ByteReader in) {
             return new Entry(in.u64(), Batch.read(in), in.list(Limits.MAX_BATCH_SLICES, Admission::read));
         }

@@ -73,7 +73,13 @@ public final class Catalog {
             return Optional.empty();
         }
         var topic = new Topic(
-                command.name(), nextPartition, command.partitionCount(), group, head.height(), command.retention());
+                command.name(),
+                nextPartition,
+                command.partitionCount(),
+                group,
+                head.height(),
+                command.retention(),
+                command.checksSignatures());
         byName.put(topic.name(), topic);
         byFirstPartition.put(topic.firstPartition(), topic);
         partitionsByGroup[group] += topic.partitionCount();

@@ -7,8 +7,14 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 
-/** A record of the governance log that asks for a topic. */
-public record CreateTopic(String name, int partitionCount, Retention retention) implements Encodable {
+/**
+ * A record of the governance log that asks for a topic.
+ *
+ * @param checksSignatures makes every replica check every publisher's signature, so that no sender can disown a message.
+ *     It costs each node about 50 microseconds a request.
+ */
+public record CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures)
+        implements Encodable {
     public static final int MAX_PARTITIONS = 10_000;
 
     private static final int TYPE = 1;
@@ -23,13 +29,17 @@ public record CreateTopic(String name, int partitionCount, Retention retention) 
         this(name, partitionCount, Retention.DEFAULT);
     }
 
+    public CreateTopic(String name, int partitionCount, Retention retention) {
+        this(name, partitionCount, retention, false);
+    }
+
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
-        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in));
+        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool());
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).string(name).u32(partitionCount).put(retention);
+        out.u8(TYPE).string(name).u32(partitionCount).put(retention).bool(checksSignatures);
     }
 }

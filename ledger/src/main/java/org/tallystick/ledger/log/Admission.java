@@ -1,10 +1,10 @@
 package org.tallystick.ledger.log;
 
-import java.util.Arrays;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.roster.Credential;
@@ -16,15 +16,20 @@ import org.tallystick.ledger.roster.Group;
  */
 public record Admission(Signature issuerSignature, byte[] tags) implements Encodable {
     public static Admission of(Credential credential, List<TagKey> keysByMember, Slice slice) {
-        var tags = new ByteWriter(keysByMember.size() * TagKey.TAG_BYTES);
-        keysByMember.forEach(key -> tags.raw(key.tag(slice.digest())));
-        return new Admission(credential.issuerSignature(), tags.array());
+        byte[] tags = new byte[keysByMember.size() * TagKey.TAG_BYTES];
+        for (int member = 0; member < keysByMember.size(); member++) {
+            keysByMember.get(member).tag(slice.digest(), tags, member * TagKey.TAG_BYTES);
+        }
+        return new Admission(credential.issuerSignature(), tags);
     }
 
-    public boolean hasValidTag(int member, TagKey key, Slice slice) {
+    public boolean hasValidTag(int member, TagKey key, Digest slice) {
         int end = (member + 1) * TagKey.TAG_BYTES;
-        return end <= tags.length
-                && key.verifies(slice.digest(), Arrays.copyOfRange(tags, end - TagKey.TAG_BYTES, end));
+        return end <= tags.length && key.verifies(slice, tags, end - TagKey.TAG_BYTES);
+    }
+
+    public Admission withoutTags() {
+        return new Admission(issuerSignature, new byte[0]);
     }
 
     public int sizeBytes() {

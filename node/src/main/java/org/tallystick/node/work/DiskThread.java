@@ -16,6 +16,7 @@ public final class DiskThread implements AutoCloseable {
     private final ExecutorService thread;
     private final LongAdder syncs;
     private final LongAdder syncMicros;
+    private final LongAdder signed;
 
     /** A failure ends the thread. The replica never hears of that flush, so it asks for no other. */
     public DiskThread(
@@ -28,6 +29,7 @@ public final class DiskThread implements AutoCloseable {
         this.peers = peers;
         this.results = results;
         thread = Threads.pool("disk", 1, onFailure);
+        signed = statistics.counter("signatures.envelopes-signed");
         syncs = statistics.counter("disk.flushes");
         syncMicros = statistics.counter("disk.flush-micros");
     }
@@ -48,6 +50,7 @@ public final class DiskThread implements AutoCloseable {
         List<Envelope> envelopes = notary.seal(flush);
         syncMicros.add((System.nanoTime() - start) / 1000);
         syncs.increment();
+        signed.add(envelopes.size());
         envelopes.forEach(peers::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
         notary.afterSeal();

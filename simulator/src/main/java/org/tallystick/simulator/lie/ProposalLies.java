@@ -193,7 +193,7 @@ final class ProposalLies implements Tactics {
         if (message instanceof Relay relay) {
             List<Submission> allowed =
                     relay.submissions().stream().filter(this::allows).toList();
-            return allowed.isEmpty() ? List.of() : List.of(new Relay(allowed));
+            return allowed.isEmpty() ? List.of() : List.of(new Relay(allowed, relay.isLate()));
         }
         return List.of(message);
     }

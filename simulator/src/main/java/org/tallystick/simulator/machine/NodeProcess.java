@@ -86,7 +86,11 @@ final class NodeProcess implements ServingEffects {
                     partition.partition(),
                     partition.certified() == null ? 0 : partition.certified().height());
         }
-        inspector = new Inspector(seat, keys.agreement(), stage.signatures());
+        inspector = new Inspector(
+                seat,
+                keys.agreement(),
+                stage.signatures(),
+                () -> machine.clock().monotonicMicros());
         notary = new Notary(seat, keys.signing(), records -> machine.drives().append(store, records));
         historyServer = new HistoryServer(store, damage -> machine.drives().onDamageFound(damage.toString()));
         var host = new Host();

@@ -3,6 +3,7 @@ package org.tallystick.simulator.world;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryReply;
@@ -32,7 +33,10 @@ public final class Describe {
         return switch (message) {
             case Proposal proposal -> "PROPOSE " + all(proposal.entries(), Describe::entry);
             case Envelope envelope -> all(envelope.statements(), statement -> statement(statement, chronicle));
-            case Relay relay -> "relay " + all(relay.submissions(), submission -> slice(submission.header()));
+            case Doubt doubt -> "doubt about " + slice(doubt.header());
+            case Relay relay ->
+                (relay.isLate() ? "late " : "relay ")
+                        + all(relay.submissions(), submission -> slice(submission.header()));
             case Heartbeat heartbeat -> heartbeat(heartbeat);
             case NewViews starts -> "NEW-VIEW " + all(starts.views(), Describe::newView);
             case LockChain chain -> "lock " + proof(chain.proof()) + " " + all(chain.batches(), Describe::batch);

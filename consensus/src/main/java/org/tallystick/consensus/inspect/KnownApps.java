@@ -1,0 +1,110 @@
+package org.tallystick.consensus.inspect;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.crypto.AgreementSecret;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Credential;
+
+/**
+ * The apps whose credentials this node has checked, with their keys. A new one costs a signature check and a key
+ * agreement. The whole credential is compared, signature and all, so no verdict depends on what is remembered. Thread-safe.
+ */
+final class KnownApps {
+    private static final int REMEMBERED_CREDENTIALS = 100_000;
+    private static final int RECENT_PUBLISHERS = 1 << 17;
+
+    static final class App {
+        final int issuer;
+        /** The object is kept because its first use is slow. */
+        final VerifyingKey key;
+        /** Null if the app's key is one that would make the shared secret public. */
+        private final @Nullable TagKey tagKey;
+
+        /** Set once it has sent this node a bad signature under a good tag, which no correct program does. */
+        volatile boolean isBarred;
+
+        private App(int issuer, VerifyingKey key, @Nullable TagKey tagKey) {
+            this.issuer = issuer;
+            this.key = key;
+            this.tagKey = tagKey;
+        }
+
+        boolean hasTagged(Digest slice, Admission admission, int member) {
+            return tagKey != null && admission.hasValidTag(member, tagKey, slice);
+        }
+    }
+
+    private record Recent(PublisherId publisher, Signature issuerSignature, App app) {}
+
+    private final Seat seat;
+    private final AgreementSecret secret;
+    private final LongAdder checks = new LongAdder();
+
+    /** In front of the cache, and shared without locks: entries are immutable, and a lost one is only made again. */
+    private final @Nullable Recent[] recent = new Recent[RECENT_PUBLISHERS];
+
+    private final Cache<Credential, App> byCredential = Caffeine.newBuilder()
+            .maximumSize(REMEMBERED_CREDENTIALS)
+            .executor(Runnable::run)
+            .build();
+
+    KnownApps(Seat seat, AgreementSecret secret) {
+        this.seat = seat;
+        this.secret = secret;
+    }
+
+    long credentialChecks() {
+        return checks.sum();
+    }
+
+    /** Null if the credential is not valid. */
+    @Nullable
+    App find(PublisherId publisher, Admission admission) {
+        App app = remembered(publisher, admission);
+        return app != null ? app : check(new Credential(publisher.app(), admission.issuerSignature()));
+    }
+
+    /** Null if finding out would take public-key work. */
+    @Nullable
+    App remembered(PublisherId publisher, Admission admission) {
+        Signature issuerSignature = admission.issuerSignature();
+        int slot = publisher.hashCode() & (RECENT_PUBLISHERS - 1);
+        // Two places for each, or a few busy publishers would keep pushing each other out.
+        for (int way = 0; way < 2; way++) {
+            Recent entry = recent[slot ^ way];
+            if (entry != null && entry.publisher.equals(publisher) && entry.issuerSignature.equals(issuerSignature)) {
+                return entry.app;
+            }
+        }
+        App app = byCredential.getIfPresent(new Credential(publisher.app(), issuerSignature));
+        if (app != null) {
+            recent[recent[slot] == null || recent[slot ^ 1] != null ? slot : slot ^ 1] =
+                    new Recent(publisher, issuerSignature, app);
+        }
+        return app;
+    }
+
+    private @Nullable App check(Credential credential) {
+        checks.increment();
+        if (!credential.isValidIn(seat.roster())) {
+            return null;
+        }
+        var id = credential.app();
+        var app = new App(
+                id.member(),
+                id.keys().signing(),
+                secret.agree(id.keys().agreement(), seat.roster().exchange(), id)
+                        .orElse(null));
+        byCredential.put(credential, app);
+        return app;
+    }
+}
