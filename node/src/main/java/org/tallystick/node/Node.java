@@ -96,6 +96,9 @@ public final class Node implements AutoCloseable {
                 config.keys().agreement(),
                 new SignatureCache(REMEMBERED_SIGNATURES),
                 () -> System.nanoTime() / 1000);
+        statistics.gauge(
+                "signatures.checked",
+                () -> inspector.envelopeChecks() + inspector.publisherChecks() + inspector.credentialChecks());
         statistics.gauge("signatures.envelopes-checked", inspector::envelopeChecks);
         statistics.gauge("signatures.slices-checked", inspector::publisherChecks);
         statistics.gauge("signatures.credentials-checked", inspector::credentialChecks);

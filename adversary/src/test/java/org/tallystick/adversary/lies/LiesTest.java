@@ -14,6 +14,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
+import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -156,9 +157,16 @@ class LiesTest {
         flood.addAll(spammer.badlySigned());
         for (PeerMessage message : flood) {
             try {
-                accepted.add(cast.inspector(0)
-                        .inspect(1, ByteReader.decode(message.encode(), PeerMessage::read))
-                        .message());
+                Inspected inspected =
+                        cast.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
+                // An honest peer too can pass on a bad slice, so only the slice is rejected.
+                if (!inspected.doubts().isEmpty()
+                        && inspected.slices().isEmpty()
+                        && inspected.admitted().isEmpty()) {
+                    rejectedOn.add(message.lane());
+                } else {
+                    accepted.add(message);
+                }
             } catch (InvalidProofException e) {
                 rejectedOn.add(message.lane());
             }

@@ -29,7 +29,7 @@ public final class DiskThread implements AutoCloseable {
         this.peers = peers;
         this.results = results;
         thread = Threads.pool("disk", 1, onFailure);
-        signed = statistics.counter("signatures.envelopes-signed");
+        signed = statistics.counter("signatures.made");
         syncs = statistics.counter("disk.flushes");
         syncMicros = statistics.counter("disk.flush-micros");
     }
