@@ -1,6 +1,5 @@
 package org.tallystick.transport;
 
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -59,7 +58,7 @@ public final class FramingSubject implements Subject {
         };
         try {
             for (int from = 0; from < stream.length; from += pieceBytes) {
-                decoder.decode(Unpooled.wrappedBuffer(stream, from, Math.min(pieceBytes, stream.length - from)), sink);
+                decoder.decode(ByteBuffer.wrap(stream, from, Math.min(pieceBytes, stream.length - from)), sink);
             }
         } catch (TransportException e) {
             frames.add("refused: " + e.reason());

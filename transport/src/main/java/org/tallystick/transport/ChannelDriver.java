@@ -1,11 +1,9 @@
 package org.tallystick.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,31 +24,49 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.TransportException.Reason;
 
 /** Takes one connection through its life: handshake, greeting, frames, close. Runs on the connection's loop. */
-final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameDecoder.Sink {
+final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelDriver.class);
     private static final long LARGE_FRAME_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
     private static final long TIME_SLICE_NANOS = 500_000;
 
+    /** A read of this much shows a sender that may be waiting for room. */
+    private static final int BULK_BYTES = Workbench.CHUNK_BYTES / 2;
+
     private final Connection connection;
-    private final SslHandler tls;
+    private final SSLEngine engine;
+    private final FrameWriter writer;
+    private final RecordReader records;
+    private final Runnable afterHandshake;
     private final Roster roster;
     private final Greeting greeting;
     private final FrameBudgets budgets;
-    private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+
+    /** What had arrived when the connection was held back. Null unless it is. */
+    private @Nullable ArrayDeque<ByteBuffer> unread;
+
     /** Replaced once the other end is known, which is before any frame arrives. */
     private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
 
     private long sliceLeftNanos = TIME_SLICE_NANOS;
-    private boolean isHeldBack;
     private boolean hasGreeted;
     private @Nullable Peer peer;
     private @Nullable Future<?> deadline;
 
-    ChannelDriver(Connection connection, SslHandler tls, Roster roster, Greeting greeting, FrameBudgets budgets) {
+    /** @param afterHandshake runs when the handshake has succeeded, and when the connection has closed */
+    ChannelDriver(
+            Connection connection,
+            SSLEngine engine,
+            Runnable afterHandshake,
+            Roster roster,
+            Greeting greeting,
+            FrameBudgets budgets) {
         this.connection = connection;
-        this.tls = tls;
+        this.engine = engine;
+        this.afterHandshake = afterHandshake;
+        writer = new FrameWriter(connection, engine);
+        records = new RecordReader(engine, writer);
         this.roster = roster;
         this.greeting = greeting;
         this.budgets = budgets;
@@ -57,27 +75,49 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
     /** Called on the loop, before the channel is active. */
     void start() {
         // One deadline covers connecting, the handshake and the greeting.
-        tls.setHandshakeTimeoutMillis(0);
-        tls.setCloseNotifyFlushTimeoutMillis(100);
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
-        connection.channel.pipeline().addLast(tls, this);
+        connection.writeThrough(writer);
+        connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
         connection.channel.closeFuture().addListener(closed -> connection.loop().execute(this::onClosed));
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+    public void channelActive(ChannelHandlerContext context) throws SSLException {
+        if (engine.getUseClientMode()) {
+            engine.beginHandshake();
+            records.continueHandshake(connection.loop().workbench());
+        }
+    }
+
+    /** The message is always the loop's {@link Workbench}. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+        if (connection.closeCause() != null) {
             return;
         }
-        if (!handshake.isSuccess()) {
-            failOn(handshake.cause());
-            return;
+        int count = ((ByteBuf) message).readableBytes();
+        if (count >= BULK_BYTES) {
+            connection.loop().stayAwake();
         }
+        ByteBuffer plain = records.open(connection.loop().workbench(), count);
+        if (peer == null && !records.isShakingHands()) {
+            identify();
+        }
+        if (unread != null || !deliver(plain)) {
+            holdBack(plain);
+        }
+        if (records.hasEnded()) {
+            connection.channel.close();
+        }
+    }
+
+    private void identify() {
+        afterHandshake.run();
         try {
-            var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+            var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
             Peer verified = TlsKey.verify(certificate, roster);
             greeting.onIdentified(connection, verified);
             peer = verified;
@@ -89,25 +129,14 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
         }
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        unread.add((ByteBuf) message);
-        if (!isHeldBack) {
-            deliver();
-        }
-    }
-
-    private void deliver() {
+    /** Returns false if some of it must wait. */
+    private boolean deliver(ByteBuffer plain) {
         try {
-            while (!unread.isEmpty() && connection.closeCause() == null) {
+            while (plain.hasRemaining() && connection.closeCause() == null) {
                 if (!mayDeliver()) {
-                    holdBack();
-                    return;
+                    return false;
                 }
-                decoder.decode(unread.element(), this);
-                if (!unread.element().isReadable()) {
-                    unread.remove().release();
-                }
+                decoder.decode(plain, this);
                 // A sender may not sit on the shared budget by never finishing a frame.
                 if (deadline == null && decoder.drawsOnBudget()) {
                     failAfter(LARGE_FRAME_TIMEOUT_MICROS, "a frame was left unfinished");
@@ -120,29 +149,46 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
         } catch (RuntimeException e) {
             failOn(e);
         }
+        return true;
     }
 
     private boolean mayDeliver() {
         return sliceLeftNanos > 0 && connection.isReading();
     }
 
-    private void holdBack() {
-        isHeldBack = true;
-        connection.channel.config().setAutoRead(false);
+    private void holdBack(ByteBuffer rest) {
+        if (unread == null) {
+            unread = new ArrayDeque<>(2);
+            connection.channel.config().setAutoRead(false);
+            resumeSoon();
+        }
+        unread.add(ByteBuffer.allocate(rest.remaining()).put(rest).flip());
+    }
+
+    private void resumeSoon() {
         if (connection.isReading()) {
             // A timer, unlike a plain task, waits until the loop has polled its other connections.
             connection.loop().schedule(this::resume, 1);
+            connection.loop().stayAwake();
         }
     }
 
     private void resume() {
-        if (isHeldBack && connection.closeCause() == null) {
-            isHeldBack = false;
-            sliceLeftNanos = TIME_SLICE_NANOS;
-            deliver();
-            finishReading();
-            connection.channel.config().setAutoRead(!isHeldBack);
+        ArrayDeque<ByteBuffer> waiting = unread;
+        if (waiting == null || connection.closeCause() != null) {
+            return;
         }
+        while (!waiting.isEmpty() && deliver(waiting.element())) {
+            waiting.remove();
+        }
+        if (waiting.isEmpty()) {
+            unread = null;
+            connection.channel.config().setAutoRead(true);
+            connection.loop().stayAwake();
+        } else {
+            resumeSoon();
+        }
+        finishReading();
     }
 
     @Override
@@ -200,9 +246,18 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
         failOn(thrown);
     }
 
-    private void failOn(Throwable thrown) {
-        Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
-        if (cause instanceof javax.net.ssl.SSLException) {
+    /** Tells the other end, with an alert or a notice, unless that would mean waiting. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise closed) {
+        if (context.channel().isActive() && !writer.isBlocked()) {
+            writer.sayGoodbye(connection.loop().workbench());
+        }
+        writer.abandon();
+        context.close(closed);
+    }
+
+    private void failOn(Throwable cause) {
+        if (cause instanceof SSLException) {
             connection.fail(new TransportException(
                     Reason.MALFORMED, "the other end does not speak this protocol's TLS", cause));
         } else if (cause instanceof IOException) {
@@ -236,8 +291,10 @@ final class ChannelDriver extends ChannelInboundHandlerAdapter implements FrameD
 
     private void onClosed() {
         cancelDeadline();
-        unread.forEach(ReferenceCountUtil::release);
-        unread.clear();
+        unread = null;
+        writer.abandon();
+        afterHandshake.run();
+        ReferenceCountUtil.release(engine);
         connection.fail(new TransportException(
                 Reason.UNREACHABLE,
                 "the other end closed the connection" + (decoder.isWithinFrame() ? " in the middle of a frame" : "")));

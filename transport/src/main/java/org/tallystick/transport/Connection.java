@@ -1,30 +1,23 @@
 package org.tallystick.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.transport.TransportException.Reason;
 
 /** One end of a connection. Thread-safe. Frames arrive whole and in order, until it closes. */
 public final class Connection {
-    private static final int WRITE_CHUNK_BYTES = 256 * Limits.KIB;
+    private static final AtomicLongFieldUpdater<Connection> QUEUED_BYTES =
+            AtomicLongFieldUpdater.newUpdater(Connection.class, "queuedBytes");
 
     final Channel channel;
     final LinkLimits limits;
     private volatile Loop loop;
-    private final Queue<Frame> outbox = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
-    private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
+    private volatile long queuedBytes;
+    private @Nullable FrameWriter writer;
     private volatile @Nullable Peer peer;
     private volatile int lane;
     private volatile boolean isOpen;
@@ -63,12 +56,12 @@ public final class Connection {
 
     /** False while much is waiting to be sent. {@link ConnectionHandler#onWritable} follows. */
     public boolean isWritable() {
-        return isOpen && queuedBytes.get() <= limits.writableBytes();
+        return isOpen && queuedBytes <= limits.writableBytes();
     }
 
     /** What has been sent but not yet taken by the operating system. */
     public long queuedBytes() {
-        return queuedBytes.get();
+        return queuedBytes;
     }
 
     public boolean send(Encodable message) {
@@ -81,15 +74,30 @@ public final class Connection {
      * @return false if it was dropped, because the connection is not open or too much is waiting
      */
     public boolean send(Frame frame) {
-        if (!isOpen || queuedBytes.get() > limits.maxQueuedBytes()) {
+        if (!isOpen || queuedBytes > limits.maxQueuedBytes()) {
             return false;
         }
-        queuedBytes.addAndGet(frame.sizeBytes());
-        outbox.add(frame);
-        if (isWriteScheduled.compareAndSet(false, true)) {
-            loop.execute(this::writeOutbox);
+        if (loop.isCurrentThread()) {
+            enqueue(frame);
+        } else {
+            QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
+            loop.execute(() -> loop.sendQueue.add(writer(), frame));
         }
         return true;
+    }
+
+    /** Only on the loop. The connection need not have opened. */
+    void enqueue(Frame frame) {
+        QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
+        loop.sendQueue.add(writer(), frame);
+    }
+
+    void writeThrough(FrameWriter chosen) {
+        writer = chosen;
+    }
+
+    FrameWriter writer() {
+        return Objects.requireNonNull(writer);
     }
 
     /** While reading is off no frame is delivered, and TCP soon holds the other end back. */
@@ -130,8 +138,9 @@ public final class Connection {
     /** Closes at once. Frames still waiting may be lost. */
     public void close() {
         isOpen = false;
-        loop.execute(() -> {
-            writeOutbox();
+        Loop present = loop;
+        present.execute(() -> {
+            present.sendQueue.flush();
             fail(new TransportException(Reason.CLOSED, "closed by this end"));
         });
     }
@@ -165,38 +174,16 @@ public final class Connection {
         return closeCause;
     }
 
-    private void writeOutbox() {
-        isWriteScheduled.set(false);
-        var chunk = new ArrayList<Frame>();
-        // Stops at what was there at the start, so that a busy sender cannot hold the loop.
-        long left = queuedBytes.get();
-        while (left > 0 && !outbox.isEmpty()) {
-            int bytes = 0;
-            for (Frame frame; bytes < WRITE_CHUNK_BYTES && (frame = outbox.poll()) != null; ) {
-                chunk.add(frame);
-                bytes += frame.sizeBytes();
-            }
-            write(chunk, bytes);
-            chunk.clear();
-            left -= bytes;
-        }
-    }
-
-    private void write(List<Frame> frames, int bytes) {
-        if (!channel.isActive()) {
-            return;
-        }
-        ByteBuf buffer = channel.alloc().directBuffer(bytes);
-        for (Frame frame : frames) {
-            buffer.writeInt(frame.payload.length).writeBytes(frame.payload);
-        }
-        channel.writeAndFlush(buffer).addListener(done -> onWritten(bytes));
-    }
-
-    private void onWritten(int bytes) {
-        long after = queuedBytes.addAndGet(-bytes);
-        if (isOpen && handler != null && after <= limits.writableBytes() && after + bytes > limits.writableBytes()) {
-            handler.onWritable(this);
+    /** The operating system has taken so many bytes of frames. */
+    void onWritten(int bytes) {
+        long after = QUEUED_BYTES.addAndGet(this, -bytes);
+        if (after <= limits.writableBytes() && after + bytes > limits.writableBytes()) {
+            loop.execute(() -> {
+                if (isOpen && handler != null) {
+                    handler.onWritable(this);
+                }
+            });
+            loop.stayAwake();
         }
     }
 }

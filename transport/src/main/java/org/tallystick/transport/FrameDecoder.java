@@ -1,6 +1,5 @@
 package org.tallystick.transport;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,13 +40,13 @@ final class FrameDecoder {
     }
 
     /** Takes all of {@code in}, unless the sink asks to stop. */
-    void decode(ByteBuf in, Sink sink) throws TransportException {
+    void decode(ByteBuffer in, Sink sink) throws TransportException {
         while (readLength(in, sink)) {
             ByteBuffer payload;
-            boolean isWhole = filled == 0 && in.readableBytes() >= length;
+            boolean isWhole = filled == 0 && in.remaining() >= length;
             if (isWhole) {
-                payload = in.nioBuffer(in.readerIndex(), length);
-                in.skipBytes(length);
+                payload = in.slice(in.position(), length);
+                in.position(in.position() + length);
             } else {
                 collect(in);
                 if (filled < length) {
@@ -75,18 +74,20 @@ final class FrameDecoder {
         if (drawsOnBudget()) {
             budgetBytes.addAndGet(charge(partial.length));
         }
-        partial = NOTHING;
+        if (partial.length > 0) {
+            partial = NOTHING;
+        }
         lengthBytesRead = 0;
         length = 0;
         filled = 0;
     }
 
-    private boolean readLength(ByteBuf in, Sink sink) throws TransportException {
+    private boolean readLength(ByteBuffer in, Sink sink) throws TransportException {
         for (; lengthBytesRead < Frame.LENGTH_BYTES; lengthBytesRead++) {
-            if (!in.isReadable()) {
+            if (!in.hasRemaining()) {
                 return false;
             }
-            length = length << 8 | in.readUnsignedByte();
+            length = length << 8 | Byte.toUnsignedInt(in.get());
         }
         if (length < 0 || length > sink.maxFrameBytes()) {
             throw new TransportException(
@@ -97,8 +98,8 @@ final class FrameDecoder {
         return true;
     }
 
-    private void collect(ByteBuf in) throws TransportException {
-        int count = Math.min(in.readableBytes(), length - filled);
+    private void collect(ByteBuffer in) throws TransportException {
+        int count = Math.min(in.remaining(), length - filled);
         if (filled + count > partial.length) {
             int capacity = Math.min(length, 4 * (filled + count));
             long extra = charge(capacity) - charge(partial.length);
@@ -108,7 +109,7 @@ final class FrameDecoder {
             }
             partial = Arrays.copyOf(partial, capacity);
         }
-        in.readBytes(partial, filled, count);
+        in.get(partial, filled, count);
         filled += count;
     }
 

@@ -26,9 +26,8 @@ interface Greeting {
     void onFailed(Connection connection, TransportException cause);
 
     private static void sendAtOnce(Connection connection, Encodable message) {
-        byte[] payload = message.encode();
-        connection.channel.writeAndFlush(
-                connection.channel.alloc().buffer().writeInt(payload.length).writeBytes(payload));
+        connection.enqueue(Frame.of(message));
+        connection.loop().sendQueue.flush();
     }
 
     /** The side that connects. */

@@ -1,6 +1,6 @@
 package org.tallystick.transport;
 
-import io.netty.channel.Channel;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
@@ -8,7 +8,6 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
@@ -37,13 +36,18 @@ final class Tls {
         return context;
     }
 
-    /** One context serves every identity, because a context is far larger than a connection. */
-    SslHandler clientHandler(Channel channel, X509Certificate certificate) {
-        SslHandler handler = clientContext.newHandler(channel.alloc());
-        SSLEngine engine = handler.engine();
+    /**
+     * One context serves every identity, because a context is far larger than a connection. Give the engine to {@link
+     * #forget} once its handshake is over.
+     */
+    SSLEngine clientEngine(X509Certificate certificate) {
+        SSLEngine engine = clientContext.newEngine(PooledByteBufAllocator.DEFAULT);
         clientCertificates.offer(engine, certificate);
-        handler.handshakeFuture().addListener(done -> clientCertificates.withdraw(engine));
-        return handler;
+        return engine;
+    }
+
+    void forget(SSLEngine engine) {
+        clientCertificates.withdraw(engine);
     }
 
     String describe() {

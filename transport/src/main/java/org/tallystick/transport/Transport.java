@@ -2,13 +2,13 @@ package org.tallystick.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -25,6 +25,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -34,15 +35,15 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.tallystick.ledger.log.Limits;
+import javax.net.ssl.SSLEngine;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
 
 /** A fixed set of network threads, which any number of identities and connections may share. Thread-safe. */
 public final class Transport implements AutoCloseable {
 
-    /** Short turns, so that one busy connection cannot hold up the others on its loop. */
-    private static final int READS_PER_TURN = 4;
+    /** How often a much-woken loop looks at its sockets: see {@link Naps}. */
+    private static final Duration NAP_INTERVAL = Duration.ofNanos(1000L * Integer.getInteger("nap", 1000));
 
     /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
     private static final int STALL_MILLIS = 10_000;
@@ -58,18 +59,31 @@ public final class Transport implements AutoCloseable {
     private final Tls tls;
     private final Queue<SslContext> contexts = new ConcurrentLinkedQueue<>();
 
-    /** The threads are daemons, named after {@code name}. */
+    /** The threads are daemons, named after {@code name}. When busy they put work off by up to a millisecond, to do it in bulk. */
     public Transport(String name, int threads) {
         this(name, threads, true);
     }
 
     Transport(String name, int threads, boolean prefersNative) {
+        this(name, threads, prefersNative, NAP_INTERVAL);
+    }
+
+    /** Its threads never put work off. For a few connections whose every delay counts. */
+    public static Transport prompt(String name, int threads) {
+        return new Transport(name, threads, true, Duration.ZERO);
+    }
+
+    private Transport(String name, int threads, boolean prefersNative, Duration napInterval) {
         usesEpoll = prefersNative && Epoll.isAvailable();
+        IoHandlerFactory sockets = usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        var napsByThread = new IdentityHashMap<Object, Naps>();
         group = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        group.forEach(executor -> loops.add(new Loop((EventLoop) executor, loops.size())));
+                thread -> napsByThread.computeIfAbsent(
+                        thread, key -> new Naps(sockets.newHandler(thread), napInterval.toNanos())));
+        group.forEach(thread -> loops.add(
+                new Loop((EventLoop) thread, Objects.requireNonNull(napsByThread.get(thread)), loops.size())));
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
         tls = new Tls(prefersNative);
         contexts.add(tls.clientContext());
@@ -132,8 +146,8 @@ public final class Transport implements AutoCloseable {
         loop.execute(() -> {
             loop.eventLoop.register(channel);
             var unlimited = new FrameBudgets(Long.MAX_VALUE);
-            new ChannelDriver(
-                            connection, tls.clientHandler(channel, certificate), greeting.roster(), greeting, unlimited)
+            SSLEngine engine = tls.clientEngine(certificate);
+            new ChannelDriver(connection, engine, () -> tls.forget(engine), greeting.roster(), greeting, unlimited)
                     .start();
             Resolver.resolve(
                     address,
@@ -172,7 +186,8 @@ public final class Transport implements AutoCloseable {
                         channel.closeFuture().addListener(closed -> listener.leave(connection));
                         new ChannelDriver(
                                         connection,
-                                        context.newHandler(channel.alloc()),
+                                        context.newEngine(channel.alloc()),
+                                        () -> {},
                                         self.roster(),
                                         greeting,
                                         frameBudgets)
@@ -205,8 +220,7 @@ public final class Transport implements AutoCloseable {
                 .setKeepAlive(true)
                 .setConnectTimeoutMillis(0)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 256 * Limits.KIB)
-                        .maxMessagesPerRead(READS_PER_TURN));
+                .setRecvByteBufAllocator(Workbench.READS);
     }
 
     private static TransportException unreachable(Address address, Throwable cause) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.transport.TestExchange.NODE;
 import static org.tallystick.transport.TestExchange.next;
 
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -62,10 +62,9 @@ class ConnectionTest {
     @Test
     void anOversizedFrameEndsTheConnectionOnItsLengthAlone() throws Exception {
         for (int length : new int[] {LIMITS.maxInboundFrameBytes() + 1, -1}) {
-            connect(server.address(), LIMITS)
-                    .connection()
-                    .channel
-                    .writeAndFlush(Unpooled.buffer().writeInt(length));
+            sendRaw(
+                    connect(server.address(), LIMITS).connection(),
+                    ByteBuffer.allocate(4).putInt(0, length));
             assertThat(next(server.accepted).cause()).hasMessageContaining("exceeds the limit");
         }
     }
@@ -73,9 +72,7 @@ class ConnectionTest {
     @Test
     void aTruncatedFrameIsNeverDelivered() throws Exception {
         Connection sender = connect(server.address(), LIMITS).connection();
-        sender.channel
-                .writeAndFlush(Unpooled.buffer().writeInt(100).writeZero(99))
-                .sync();
+        sendRaw(sender, ByteBuffer.allocate(4 + 99).putInt(0, 100));
         sender.close();
 
         End receiver = next(server.accepted);
@@ -146,7 +143,7 @@ class ConnectionTest {
         Connection honest = connect(slow.address(), LIMITS).connection();
 
         // A thousand empty frames in one TLS record: ten seconds of work.
-        flooder.channel.writeAndFlush(Unpooled.buffer().writeZero(1000 * Frame.LENGTH_BYTES));
+        sendRaw(flooder, ByteBuffer.allocate(1000 * Frame.LENGTH_BYTES));
         next(flooded.frames);
         honest.send(Frame.wrapping(new byte[1]));
 
@@ -212,6 +209,17 @@ class ConnectionTest {
 
         assertThat(cause.reason()).isEqualTo(Reason.UNREACHABLE);
         assertThat(cause).hasMessageContaining("cannot connect to localhost:1");
+    }
+
+    /** Sends one TLS record with any content. */
+    private static void sendRaw(Connection connection, ByteBuffer bytes) {
+        CompletableFuture.runAsync(
+                        () -> {
+                            Workbench.current().recordOut.put(bytes);
+                            connection.writer().finish(Workbench.current());
+                        },
+                        connection.loop())
+                .join();
     }
 
     private End connect(Address address, LinkLimits limits) {

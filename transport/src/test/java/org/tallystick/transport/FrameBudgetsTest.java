@@ -2,7 +2,6 @@ package org.tallystick.transport;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -39,6 +38,6 @@ class FrameBudgetsTest {
         var app = new AppId(issuer, "app", PrivateKeys.generate(new Random()).publicKeys());
         var peer = new Peer.App(new Credential(app, new Signature(new byte[Signature.BYTES])));
         new FrameDecoder(budgets.of(peer))
-                .decode(Unpooled.buffer().writeInt(Limits.MIB).writeZero(Limits.MIB - 1), ANY_FRAME);
+                .decode(ByteBuffer.allocate(Frame.LENGTH_BYTES + Limits.MIB - 1).putInt(0, Limits.MIB), ANY_FRAME);
     }
 }

@@ -58,7 +58,7 @@ public final class PeerLoops implements AutoCloseable {
     }
 
     private Transport start(String name, int threads) {
-        var transport = new Transport(name, threads);
+        var transport = Transport.prompt(name, threads);
         all.add(transport);
         return transport;
     }

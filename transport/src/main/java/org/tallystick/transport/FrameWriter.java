@@ -1,0 +1,211 @@
+package org.tallystick.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals one connection's frames into TLS records, and writes them to its socket. Runs on the connection's loop.
+ *
+ * <p>While the socket is full, frames wait as they are. So what waits for several slow peers is held only once.
+ */
+final class FrameWriter {
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    /** The place of this connection's latest frame in its loop's {@link SendQueue}. */
+    int lastQueued = SendQueue.NONE;
+
+    private final Connection connection;
+    private final SSLEngine engine;
+
+    /** Where there is one, it is written to directly. Only what it does not take goes through Netty's queue. */
+    private final @Nullable Socket socket;
+
+    private int unfinishedWrites;
+    private boolean isBroken;
+    private @Nullable ArrayDeque<Frame> backlog;
+
+    /** How much has been taken of the frame whose turn it is; -1 if not even its length has. */
+    private int payloadTaken = -1;
+
+    /** Bytes of frames that are on the workbench. */
+    private int takenBytes;
+
+    FrameWriter(Connection connection, SSLEngine engine) {
+        this.connection = connection;
+        this.engine = engine;
+        socket = connection.channel instanceof UnixChannel unix && unix.fd() instanceof Socket direct ? direct : null;
+    }
+
+    /** Call {@link #finish} before another connection uses the workbench. */
+    void write(Frame frame, Workbench bench) {
+        if (backlog != null) {
+            backlog.add(frame);
+        } else if (!take(frame, bench)) {
+            backlog = new ArrayDeque<>();
+            backlog.add(frame);
+        }
+    }
+
+    void finish(Workbench bench) {
+        seal(bench);
+        transmit(bench);
+    }
+
+    /** Sends what TLS itself has to say: a step of the handshake, an alert, or the notice of closing. */
+    void writeControl(Workbench bench) throws SSLException {
+        try {
+            SSLEngineResult result;
+            do {
+                result = engine.wrap(NOTHING, bench.sealedOut);
+            } while (result.bytesProduced() > 0
+                    && result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP);
+        } finally {
+            transmit(bench);
+        }
+    }
+
+    /** Sends the notice of closing, or the alert that a failed handshake has left. */
+    void sayGoodbye(Workbench bench) {
+        if (!isBroken) {
+            try {
+                engine.closeOutbound();
+                writeControl(bench);
+            } catch (SSLException alreadyFailed) {
+                // The connection is ending anyway.
+            }
+        }
+    }
+
+    /** Drops what waits, and all that comes later. */
+    void abandon() {
+        isBroken = true;
+        backlog = null;
+    }
+
+    /** Returns false if the socket filled up before all of the frame was taken. */
+    private boolean take(Frame frame, Workbench bench) {
+        ByteBuffer record = bench.recordOut;
+        byte[] payload = frame.payload;
+        while (!isBroken) {
+            if (unfinishedWrites > 0) {
+                return false;
+            }
+            if (payloadTaken < 0 && record.remaining() >= Frame.LENGTH_BYTES) {
+                record.putInt(payload.length);
+                payloadTaken = 0;
+            }
+            if (payloadTaken >= 0) {
+                int count = Math.min(record.remaining(), payload.length - payloadTaken);
+                record.put(payload, payloadTaken, count);
+                payloadTaken += count;
+                if (payloadTaken == payload.length) {
+                    payloadTaken = -1;
+                    return true;
+                }
+            }
+            seal(bench);
+            if (bench.sealedOut.remaining() < Workbench.RECORD_BYTES) {
+                transmit(bench);
+            }
+        }
+        return true;
+    }
+
+    private void seal(Workbench bench) {
+        ByteBuffer record = bench.recordOut.flip();
+        takenBytes += record.remaining();
+        try {
+            while (record.hasRemaining() && !isBroken) {
+                SSLEngineResult result = engine.wrap(record, bench.sealedOut);
+                if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && bench.sealedOut.position() > 0) {
+                    transmit(bench);
+                } else if (result.bytesProduced() == 0) {
+                    throw new IOException("the other end has ended TLS");
+                }
+            }
+        } catch (IOException e) {
+            breakOn(e);
+        } finally {
+            record.clear();
+        }
+    }
+
+    private void transmit(Workbench bench) {
+        ByteBuffer sealed = bench.sealedOut.flip();
+        int frameBytes = takenBytes;
+        takenBytes = 0;
+        try {
+            if (isBroken || !sealed.hasRemaining()) {
+                return;
+            }
+            // Only this thread closes the socket, so its number cannot pass to another between the check and the call.
+            if (socket != null && unfinishedWrites == 0 && socket.isOpen()) {
+                sealed.position(socket.send(sealed, 0, sealed.limit()));
+            }
+            if (sealed.hasRemaining()) {
+                transmitLater(sealed, frameBytes);
+            } else {
+                connection.onWritten(frameBytes);
+            }
+        } catch (IOException e) {
+            breakOn(e);
+        } finally {
+            sealed.clear();
+        }
+    }
+
+    private void transmitLater(ByteBuffer sealed, int frameBytes) {
+        Channel channel = connection.channel;
+        var written = channel.writeAndFlush(
+                channel.alloc().directBuffer(sealed.remaining()).writeBytes(sealed));
+        if (written.isSuccess()) {
+            connection.onWritten(frameBytes);
+            return;
+        }
+        unfinishedWrites++;
+        connection.loop().stayAwake();
+        written.addListener(done -> connection.loop().execute(() -> {
+            unfinishedWrites--;
+            if (done.isSuccess()) {
+                connection.onWritten(frameBytes);
+                writeBacklog();
+            } else {
+                breakOn(done.cause());
+            }
+        }));
+    }
+
+    private void writeBacklog() {
+        ArrayDeque<Frame> waiting = backlog;
+        if (waiting != null) {
+            Workbench bench = connection.loop().workbench();
+            while (!waiting.isEmpty() && take(waiting.element(), bench)) {
+                waiting.remove();
+            }
+            if (waiting.isEmpty()) {
+                backlog = null;
+            }
+            finish(bench);
+        }
+    }
+
+    private void breakOn(Throwable cause) {
+        abandon();
+        // Later, so that a refusal that has just been read is the cause that counts.
+        var broke =
+                new TransportException(TransportException.Reason.UNREACHABLE, "the connection broke: " + cause, cause);
+        connection.loop().execute(() -> connection.fail(broke));
+    }
+
+    boolean isBlocked() {
+        return unfinishedWrites > 0;
+    }
+}

@@ -1,0 +1,63 @@
+package org.tallystick.transport;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames that one loop's connections were given in this turn. At its end each connection's frames leave in one write.
+ * They are chained by index in arrays of the loop, because a queue in each connection would be one more cache miss, and
+ * each store into it more work for the garbage collector.
+ */
+final class SendQueue {
+    static final int NONE = -1;
+
+    private final Loop loop;
+    private final Runnable flush = this::flush;
+    private @Nullable Frame[] frames = new Frame[64];
+    private int[] nextOfSameWriter = new int[64];
+
+    /** Set only beside each writer's first frame. */
+    private @Nullable FrameWriter[] writers = new FrameWriter[64];
+
+    private int size;
+
+    SendQueue(Loop loop) {
+        this.loop = loop;
+    }
+
+    void add(FrameWriter writer, Frame frame) {
+        if (size == 0) {
+            loop.execute(flush);
+        } else if (size == frames.length) {
+            frames = Arrays.copyOf(frames, 2 * size);
+            nextOfSameWriter = Arrays.copyOf(nextOfSameWriter, 2 * size);
+            writers = Arrays.copyOf(writers, 2 * size);
+        }
+        frames[size] = frame;
+        nextOfSameWriter[size] = NONE;
+        if (writer.lastQueued == NONE) {
+            writers[size] = writer;
+        } else {
+            nextOfSameWriter[writer.lastQueued] = size;
+        }
+        writer.lastQueued = size++;
+    }
+
+    /** Writers call no handler from here, so nothing is added meanwhile. */
+    void flush() {
+        for (int first = 0; first < size; first++) {
+            FrameWriter writer = writers[first];
+            if (writer != null) {
+                writers[first] = null;
+                writer.lastQueued = NONE;
+                for (int i = first; i != NONE; i = nextOfSameWriter[i]) {
+                    writer.write(Objects.requireNonNull(frames[i]), loop.workbench());
+                    frames[i] = null;
+                }
+                writer.finish(loop.workbench());
+            }
+        }
+        size = 0;
+    }
+}

@@ -1,0 +1,63 @@
+package org.tallystick.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * The buffers that all the connections of one thread use in turn. So an idle connection holds none, and the bytes of a
+ * frame pass only through memory that is in the processor's cache. Nothing may be left in them between calls.
+ */
+final class Workbench {
+    /** How much one system call reads or writes at most. */
+    static final int CHUNK_BYTES = 128 * Limits.KIB;
+
+    /** More than the longest TLS record. */
+    static final int RECORD_BYTES = 18 * Limits.KIB;
+
+    /** Short turns, so that one busy connection cannot hold up the others on its loop. */
+    private static final int READS_PER_TURN = 8;
+
+    private static final FastThreadLocal<Workbench> OF_THREAD = new FastThreadLocal<>() {
+        @Override
+        protected Workbench initialValue() {
+            return new Workbench();
+        }
+    };
+
+    /** Makes Netty read into {@link #sealedIn}, leaving room in front for the start of a record that came earlier. */
+    static final RecvByteBufAllocator READS = new DefaultMaxMessagesRecvByteBufAllocator(READS_PER_TURN) {
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public ByteBuf allocate(ByteBufAllocator unused) {
+                    return current().readTarget.setIndex(RECORD_BYTES, RECORD_BYTES);
+                }
+
+                @Override
+                public int guess() {
+                    return CHUNK_BYTES;
+                }
+            };
+        }
+    };
+
+    final ByteBuffer sealedIn = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
+    final ByteBuffer recordIn = ByteBuffer.allocateDirect(RECORD_BYTES);
+    final ByteBuffer plainIn = ByteBuffer.allocate(RECORD_BYTES + CHUNK_BYTES);
+    final ByteBuffer recordOut = ByteBuffer.allocateDirect(16 * Limits.KIB);
+    final ByteBuffer sealedOut = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
+    private final ByteBuf readTarget = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(sealedIn.duplicate()));
+
+    private Workbench() {}
+
+    static Workbench current() {
+        return OF_THREAD.get();
+    }
+}
