@@ -35,6 +35,7 @@ final class CatchUp {
 
     private final Context context;
     private final Partitions partitions;
+    private final HeightTable certified;
     private final Peers peers;
     private final Settlement settlement;
     private final List<Source> sources;
@@ -42,9 +43,10 @@ final class CatchUp {
     private int firstToAsk;
     private long bytesFetched;
 
-    CatchUp(Context context, Partitions partitions, Peers peers, Settlement settlement) {
+    CatchUp(Context context, Partitions partitions, HeightTable certified, Peers peers, Settlement settlement) {
         this.context = context;
         this.partitions = partitions;
+        this.certified = certified;
         this.peers = peers;
         this.settlement = settlement;
         sources = IntStream.range(0, context.seat.size())
@@ -57,7 +59,7 @@ final class CatchUp {
             if (!has(height) && peer.claims.size() <= Catalog.MAX_PARTITIONS_PER_GROUP) {
                 Peer.Claim claim = peer.claims.computeIfAbsent(height.partition(), _ -> new Peer.Claim());
                 claim.latest = Math.max(claim.latest, height.height());
-                renew(claim, certifiedHeight(height.partition()));
+                renew(claim, certified.get(height.partition()));
             }
         }
     }
@@ -130,7 +132,7 @@ final class CatchUp {
             List<Long> heights = entry.getValue();
             if (heights.size() > maxFaulty) {
                 heights.sort(Comparator.reverseOrder());
-                behind += Math.max(0, heights.get(maxFaulty) - certifiedHeight(entry.getKey()));
+                behind += Math.max(0, heights.get(maxFaulty) - certified.get(entry.getKey()));
             }
         }
         return behind;
@@ -141,7 +143,7 @@ final class CatchUp {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
                 raiseTarget(peer, peer.head);
             }
-            peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certifiedHeight(entry.getKey())));
+            peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
         }
         fetch();
     }
@@ -209,11 +211,6 @@ final class CatchUp {
     }
 
     private boolean has(Height height) {
-        return certifiedHeight(height.partition()) >= height.height();
-    }
-
-    private long certifiedHeight(int id) {
-        Partition partition = partitions.get(id);
-        return partition == null ? 0 : partition.certifiedHeight();
+        return certified.get(height.partition()) >= height.height();
     }
 }

@@ -8,7 +8,7 @@ import org.tallystick.ledger.wire.Standing;
 /** Sees to it that each partition's checkpoints are made when due. A partition with nothing to seal or trim has none. */
 final class Checkpoints {
 
-    private static final int LOOKED_AT_PER_TICK = 256;
+    private static final int LOOKED_AT_PER_TICK = 512;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long. */
     private static final long QUIET_MICROS = 3_000_000;
 

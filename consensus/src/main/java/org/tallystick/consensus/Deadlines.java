@@ -10,6 +10,9 @@ final class Deadlines {
     /** An overloaded replica has the most to look at, and the least need to look often. */
     private static final int CHECKS_PER_PATIENCE = 25;
 
+    /** While all is well, a look finds nothing and costs a few cache misses for each partition. */
+    private static final int CHECKS_PER_PATIENCE_WHEN_CALM = 5;
+
     private final Context context;
     private final Peers peers;
     private final Patience patience;
@@ -19,6 +22,8 @@ final class Deadlines {
     private final Escalations escalations;
     private final List<Partition> watched = new ArrayList<>();
     private long checkedAt = Context.NEVER;
+    private boolean isCalm;
+    private long unfitAtLastCheck;
 
     Deadlines(
             Context context,
@@ -36,10 +41,21 @@ final class Deadlines {
         this.escalations = new Escalations(context.seat.maxFaulty());
     }
 
+    /** Call after each change to the partition. */
     void watch(Partition partition) {
-        if (!partition.isWatched && hasWork(partition)) {
-            partition.isWatched = true;
-            watched.add(partition);
+        if (hasWork(partition)) {
+            if (partition.watchIndex < 0) {
+                partition.watchIndex = watched.size();
+                watched.add(partition);
+            }
+            isCalm &= (peers.unfit() >> partition.leader() & 1) == 0 && !partition.needsRenewal();
+        } else if (partition.watchIndex >= 0) {
+            Partition last = watched.removeLast();
+            if (last != partition) {
+                last.watchIndex = partition.watchIndex;
+                watched.set(last.watchIndex, last);
+            }
+            partition.watchIndex = -1;
         }
     }
 
@@ -48,26 +64,20 @@ final class Deadlines {
     }
 
     void tick() {
-        if (context.since(checkedAt) < patience.micros() / CHECKS_PER_PATIENCE) {
+        isCalm &= peers.unfit() == unfitAtLastCheck;
+        if (context.since(checkedAt)
+                < patience.micros() / (isCalm ? CHECKS_PER_PATIENCE_WHEN_CALM : CHECKS_PER_PATIENCE)) {
             return;
         }
         checkedAt = context.now;
+        unfitAtLastCheck = peers.unfit();
+        isCalm = true;
         patience.update();
         escalations.onTick();
         // A node that is itself behind or cut off cannot tell whose fault a delay is.
-        boolean mayJudge = peers.standing() == Standing.CURRENT;
-        int kept = 0;
-        for (int i = 0; i < watched.size(); i++) {
-            Partition partition = watched.get(i);
-            partition.isWatched = hasWork(partition);
-            if (partition.isWatched) {
-                watched.set(kept++, partition);
-                if (mayJudge) {
-                    check(partition);
-                }
-            }
+        for (int i = 0; i < watched.size() && peers.standing() == Standing.CURRENT; i++) {
+            check(watched.get(i));
         }
-        watched.subList(kept, watched.size()).clear();
     }
 
     private static boolean hasWork(Partition partition) {
@@ -101,6 +111,7 @@ final class Deadlines {
             } else if (waited >= 2 * allowed) {
                 requests.giveUp(partition, backlog);
                 backlogs.remove();
+                partition.markChanged();
             }
         }
         if (partition.hasUnfinishedBatches()) {
@@ -120,6 +131,7 @@ final class Deadlines {
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
     private void chase(Partition partition, Backlog backlog, long waited, long allowed) {
         int leader = partition.leader();
+        isCalm = false;
         escalations.onLate(leader);
         boolean isUnreachable = peers.isLostOnlyHere(leader);
         if (!isUnreachable && waited < 2 * allowed && (peers.isQuiet(leader) || !peers.isFit(leader))) {

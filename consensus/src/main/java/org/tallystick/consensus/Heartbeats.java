@@ -11,32 +11,29 @@ final class Heartbeats {
     private static final int QUIET_BEATS_PER_SILENCE = 5;
 
     private final Context context;
-    private final Partitions partitions;
+    private final HeightTable certified;
     private final Peers peers;
-    private final List<Partition> unannounced = new ArrayList<>();
+
     private long number;
     private long sentAt = Context.NEVER;
     private boolean saidFit;
     private long saidAccused;
 
-    Heartbeats(Context context, Partitions partitions, Peers peers) {
+    Heartbeats(Context context, HeightTable certified, Peers peers) {
         this.context = context;
-        this.partitions = partitions;
+        this.certified = certified;
         this.peers = peers;
     }
 
     void announce(Partition partition) {
-        if (!partition.isUnannounced) {
-            partition.isUnannounced = true;
-            unannounced.add(partition);
-        }
+        certified.set(partition.id, partition.certifiedHeight());
     }
 
     /** With nothing new to say, a few per silence are enough. */
     void send() {
         boolean isFit = peers.claimsToBeFit();
         long accused = peers.accused();
-        boolean hasNews = !unannounced.isEmpty()
+        boolean hasNews = certified.hasUnannounced()
                 || isFit != saidFit
                 || accused != saidAccused
                 || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
@@ -47,12 +44,10 @@ final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
-        List<Height> changed = heightsOf(unannounced);
-        unannounced.forEach(partition -> partition.isUnannounced = false);
-        unannounced.clear();
+        List<Height> changed = certified.takeUnannounced();
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? new Heartbeat.Survey(peer.boot, peer.lastSeenBeforeThisBoot()) : null;
-            List<Height> heights = survey == null ? changed : heightsOf(partitions.all());
+            List<Height> heights = survey == null ? changed : certified.all();
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
@@ -84,12 +79,5 @@ final class Heartbeats {
             peer.headAt = context.now;
         }
         return survey;
-    }
-
-    private static List<Height> heightsOf(List<Partition> partitions) {
-        return partitions.stream()
-                .filter(partition -> partition.certifiedHeight() > 0)
-                .map(partition -> new Height(partition.id, partition.certifiedHeight()))
-                .toList();
     }
 }

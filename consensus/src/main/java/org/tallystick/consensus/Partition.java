@@ -39,9 +39,12 @@ final class Partition {
 
     // Whether it is on each of the replica's work lists.
     boolean isChanged;
-    boolean isWatched;
+
     boolean isReady;
-    boolean isUnannounced;
+
+    /** Its place among those that {@link Deadlines} times, or -1. */
+    int watchIndex = -1;
+
     /** True until the waiting slices have been sent to a new leader. */
     boolean hasNewLeader;
 

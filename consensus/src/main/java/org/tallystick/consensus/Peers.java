@@ -34,6 +34,9 @@ final class Peers {
     /** Bit m is set if more than f members accuse member m. */
     private long widelyAccused;
 
+    /** Bit m is set if member m was unfit at the last update, and this node was in a position to tell. */
+    private long unfit;
+
     Peers(Context context, Patience patience, Accusations accusations) {
         this.accusations = accusations;
         this.patience = patience;
@@ -162,6 +165,14 @@ final class Peers {
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();
+        unfit = 0;
+        for (int member = 0; member < byMember.size() && standing == Standing.CURRENT; member++) {
+            unfit |= isFit(member) ? 0 : 1L << member;
+        }
+    }
+
+    long unfit() {
+        return unfit;
     }
 
     private void countAccusers() {

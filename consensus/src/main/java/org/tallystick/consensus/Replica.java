@@ -68,7 +68,9 @@ public final class Replica {
         var patience = new Patience(context, accusations);
         peers = new Peers(context, patience, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
-        heartbeats = new Heartbeats(context, partitions, peers);
+        var heights = new HeightTable();
+        heartbeats = new Heartbeats(context, heights, peers);
+        partitions.all().forEach(heartbeats::announce);
 
         relays = new Relays(context);
         requests = new Requests(context, partitions, patience, relays);
@@ -76,7 +78,7 @@ public final class Replica {
         rounds = new Rounds(seat.size());
         ordering = new Ordering(context, partitions, rounds, settlement);
         proposer = new Proposer(context, partitions, rounds, ordering);
-        catchUp = new CatchUp(context, partitions, peers, settlement);
+        catchUp = new CatchUp(context, partitions, heights, peers, settlement);
         viewChanges = new ViewChanges(context, peers);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
@@ -227,11 +229,12 @@ public final class Replica {
         }
         viewChanges.tick(partitions.all());
         deadlines.tick();
-        checkpoints.tick();
+
         viewStarts.tick();
         if (isHeartbeatDue) {
             nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();
             heartbeats.send();
+            checkpoints.tick();
             rounds.expire(context.now);
             rounds.forEach(viewStarts::askForMissedStarts);
             amnesia.step();
@@ -267,7 +270,7 @@ public final class Replica {
         int[] led = new int[context.seat.size()];
         for (Partition partition : partitions.all()) {
             abstaining += partition.maySpeak() ? 0 : 1;
-            changingView += !partition.isStarted() && partition.isWatched ? 1 : 0;
+            changingView += !partition.isStarted() && partition.watchIndex >= 0 ? 1 : 0;
             led[partition.leader()]++;
         }
         return new ReplicaStatus(

@@ -1,7 +1,6 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Statement;
@@ -21,7 +20,7 @@ final class ViewChanges {
     private final long periodMicros;
 
     /** The members that were unfit at the last tick. */
-    private final BitSet unfit = new BitSet();
+    private long unfit;
 
     ViewChanges(Context context, Peers peers) {
         this.context = context;
@@ -49,17 +48,14 @@ final class ViewChanges {
 
     /** Others may have given up on a leader a moment before this replica does. It joins them now. */
     void tick(List<Partition> partitions) {
-        for (int member = 0; member < context.seat.size(); member++) {
-            boolean isUnfit = peers.standing() == Standing.CURRENT && !peers.isFit(member);
-            if (isUnfit && !unfit.get(member)) {
-                for (Partition partition : partitions) {
-                    if (partition.leader() == member
-                            && partition.ballots().hasBlame(partition.view(), oldestLiveAsk())) {
-                        complain(partition);
-                    }
-                }
+        long newlyUnfit = peers.unfit() & ~unfit;
+        unfit = peers.unfit();
+        for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
+            Partition partition = partitions.get(i);
+            if ((newlyUnfit >> partition.leader() & 1) != 0
+                    && partition.ballots().hasBlame(partition.view(), oldestLiveAsk())) {
+                complain(partition);
             }
-            unfit.set(member, isUnfit);
         }
     }
 
