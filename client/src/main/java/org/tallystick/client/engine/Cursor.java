@@ -156,7 +156,11 @@ final class Cursor {
      *
      * @throws ClientException if the range is genuine but contradicts the saved position
      */
-    void verify(CertifiedRange range) throws InvalidProofException {
+    void verify(CertifiedRange range, int server) throws InvalidProofException {
+        if (head != null && context.options.checksFewSignatures()) {
+            context.verifier.verifyServedAfter(head, range, server);
+            return;
+        }
         if (head != null) {
             context.verifier.verifyAfter(head, range);
             return;

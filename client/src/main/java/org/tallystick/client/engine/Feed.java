@@ -256,7 +256,7 @@ final class Feed implements Traffic {
             return;
         }
         try {
-            cursor.verify(range);
+            cursor.verify(range, from.member);
         } catch (ClientException diverged) {
             subscriber.stop(cursor, diverged);
             return;

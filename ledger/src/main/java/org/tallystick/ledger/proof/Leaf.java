@@ -22,9 +22,12 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
 
     /** Locks rank by view, then by height. */
     public boolean outranks(Leaf other) {
-        return outranks(other.view, other.height); }
+        return outranks(other.view, other.height);
+    }
 
- public boolean outranks(long otherView, long otherHeight) { return view != otherView ? view > otherView : height > otherHeight; }
+    public boolean outranks(long otherView, long otherHeight) {
+        return view != otherView ? view > otherView : height > otherHeight;
+    }
 
     public static Leaf read(ByteReader in) {
         return new Leaf(in.u32(), in.u64(), in.u64(), Digest.read(in));

@@ -46,6 +46,27 @@ public final class Verifier {
         verifyCertificate(range.last().header(), range.last().hash(), range.certificate());
     }
 
+    /**
+     * Like {@link #verifyAfter}, for a range that a member has itself served as certified, over an authenticated link. It
+     * checks the signatures of only f other members. Of these f + 1 one is honest, so the range is committed, but the
+     * certificate may be of no use to a third party.
+     */
+    public void verifyServedAfter(ChainHead from, CertifiedRange range, int server) throws InvalidProofException {
+        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
+        verifyLinks(range.batches());
+        BatchHeader header = range.last().header();
+        QuorumProof proof = range.certificate();
+        checkSubject(header, range.last().hash(), proof);
+        BundleId bundle = checkVoters(header.group(), proof);
+        int missing = roster.group(header.group()).maxFaulty();
+        for (int i = 0; missing > 0; i++) {
+            if (proof.votes().signer(i) != server) {
+                verifyVote(header.group(), proof.phase(), bundle, proof.votes().get(i));
+                missing--;
+            }
+        }
+    }
+
     public static void verifyLinks(List<Batch> batches) throws InvalidProofException {
         for (int i = 1; i < batches.size(); i++) {
             check(batches.get(i - 1).head().isFollowedBy(batches.get(i).header()), "the hash chain is broken");
@@ -119,6 +140,11 @@ public final class Verifier {
     }
 
     private void verifyCertificate(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
+        checkSubject(header, hash, proof);
+        verifyQuorum(header.group(), proof);
+    }
+
+    private void checkSubject(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
         Leaf leaf = proof.leaf();
         check(proof.phase() == Phase.ATTEST, "the votes are not attestations");
         check(
@@ -127,11 +153,23 @@ public final class Verifier {
                         && leaf.height() == header.height(),
                 "the certificate is for another batch");
         check(header.epoch() == roster.epoch(), "the batch is from another epoch than the roster");
-        verifyQuorum(header.group(), proof);
     }
 
     /** Checks that a quorum of distinct members of the group each voted for this very leaf. */
     public void verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
+        BundleId bundle = checkVoters(group, proof);
+        Votes votes = proof.votes();
+        ProofCache.Checked checked = cache.votesOn(roster, group, proof.phase(), bundle);
+        for (int i = 0; i < votes.size(); i++) {
+            if (!checked.holds(votes, i)) {
+                verifyVotes(group, proof.phase(), bundle, votes, checked);
+                return;
+            }
+        }
+    }
+
+    /** Checks all but the signatures, and returns the bundle that they must be for. */
+    private BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
         check(group < roster.groups().size(), "the roster has no such group");
         check(proof.votes().size() >= roster.group(group).quorum(), "too few members voted");
         MerklePath path = proof.path();
@@ -146,13 +184,7 @@ public final class Verifier {
             signers |= 1L << signer;
             check(votes.supports(i, path.index()), "a vote leaves this batch out");
         }
-        ProofCache.Checked checked = cache.votesOn(roster, group, proof.phase(), bundle);
-        for (int i = 0; i < votes.size(); i++) {
-            if (!checked.holds(votes, i)) {
-                verifyVotes(group, proof.phase(), bundle, votes, checked);
-                return;
-            }
-        }
+        return bundle;
     }
 
     /** Threads that meet the same new votes start at different ones, and so share the work. */
@@ -162,11 +194,14 @@ public final class Verifier {
         for (int step = 0; step < votes.size(); step++) {
             int i = (first + step) % votes.size();
             if (!checked.holds(votes, i)) {
-                SignedVote vote = votes.get(i);
-                verifyEndorsement(group, phase.statement(bundle, vote.leaves()), vote.endorsement());
+                verifyVote(group, phase, bundle, votes.get(i));
                 checked.add(votes, i);
             }
         }
+    }
+
+    private void verifyVote(int group, Phase phase, BundleId bundle, SignedVote vote) throws InvalidProofException {
+        verifyEndorsement(group, phase.statement(bundle, vote.leaves()), vote.endorsement());
     }
 
     public void verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
