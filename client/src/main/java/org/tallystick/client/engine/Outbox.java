@@ -31,9 +31,6 @@ final class Outbox implements Traffic {
 
     private static final int MAX_REQUEST_BYTES = Limits.MIB;
 
-    /** While earlier requests are out, a new one waits this long after the last, so that it shares more. */
-    private static final long PACE_MICROS = Agenda.MILLIS;
-
     private static final long FIRST_HOLD_MICROS = 10 * Agenda.MILLIS;
     private static final long DISPUTE_HOLD_MICROS = 500 * Agenda.MILLIS;
     /** A busy node must read whatever it refuses, from thousands of publishers. */
@@ -57,6 +54,7 @@ final class Outbox implements Traffic {
     private final Agenda.Chore pump;
     private final Agenda.Alarm pumpLater;
     private final Lateness lateness;
+    private final Pace pace = new Pace();
     private final Congestion congestion = new Congestion();
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
@@ -115,7 +113,7 @@ final class Outbox implements Traffic {
         if (writer == null) {
             return;
         }
-        long dueMicros = Math.max(heldUntilMicros, flights.isEmpty() ? context.now() : signedAtMicros + PACE_MICROS);
+        long dueMicros = Math.max(heldUntilMicros, flights.isEmpty() ? context.now() : signedAtMicros + pace.micros());
         if (context.now() < dueMicros) {
             pumpLater.setIn(dueMicros - context.now());
             return;
@@ -279,6 +277,7 @@ final class Outbox implements Traffic {
         inFlightBytes -= flight.costBytes();
         if (isAcknowledged) {
             holdMicros = FIRST_HOLD_MICROS;
+            pace.onAcknowledged(context.now() - flight.waitingSinceMicros);
             congestion.onAcknowledged(context.now() - flight.waitingSinceMicros);
         }
         lateness.onLanded(flight, isAcknowledged);

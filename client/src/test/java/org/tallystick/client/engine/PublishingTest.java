@@ -119,6 +119,15 @@ class PublishingTest {
     }
 
     @Test
+    void anAcknowledgementEndsTheTimersThatWaitedForIt() {
+        exchange.await(publisher.send(text("a")));
+        exchange.runFor(20_000);
+        exchange.await(publisher.send(text("b")));
+
+        assertThat(app.wakeAtMicros).isEqualTo(ClientEngine.NEVER);
+    }
+
+    @Test
     void noMoreThanFourMebibytesAreInFlight() {
         exchange.await(publisher.send(text("first")));
         exchange.isOrdering = false;

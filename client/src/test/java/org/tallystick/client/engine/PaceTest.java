@@ -1,0 +1,32 @@
+package org.tallystick.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private final Pace pace = new Pace();
+
+    private void acknowledge(int times, long tookMillis) {
+        for (int i = 0; i < times; i++) {
+            pace.onAcknowledged(tookMillis * Agenda.MILLIS);
+        }
+    }
+
+    @Test
+    void itFollowsSlowAcknowledgementsUpToALimit() {
+        acknowledge(100, 64);
+        assertThat(pace.micros()).isBetween(3_900L, 4_000L);
+        acknowledge(100, 10_000);
+        assertThat(pace.micros()).isBetween(7_900L, Pace.MAX_MICROS);
+    }
+
+    @Test
+    void oneLateLeaderDoesNotSlowItDown() {
+        for (int i = 0; i < 100; i++) {
+            acknowledge(1, 2_000);
+            assertThat(pace.micros()).isLessThan(2 * Pace.MIN_MICROS);
+            acknowledge(1, 10);
+        }
+    }
+}
