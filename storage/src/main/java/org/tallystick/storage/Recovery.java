@@ -63,7 +63,7 @@ final class Recovery {
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
         var writer = new JournalWriter(disk, stamp, options, last);
-        Archive archive = Archive.open(disk, index, options.historyFileBytes(), notes);
+        Archive archive = Archive.open(disk, index, options.historyFileBytes(), options.keeping(), notes);
         if (repair.isLossMarked()) {
             memory.add(writer.append(List.of(new JournalRecord.Amnesia(true)), FrameHeader.NONE));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.

@@ -11,7 +11,7 @@ import org.tallystick.storage.device.Disk;
  * @param prewriteBytes how many zeros to write ahead of small frames, until there are old journal files to reuse
  * @param checkpointBytes how much journal is moved to the archive at a time; a restart replays twice this at most
  */
-public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes) {
+public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes, Keeping keeping) {
     public static final StoreOptions DEFAULT =
             new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
 
@@ -29,6 +29,14 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         if (Math.min(segmentBytes, checkpointBytes) < Limits.KIB || Math.max(segmentBytes, checkpointBytes) > 1 << 29) {
             throw new IllegalArgumentException("A segment and a checkpoint must each be from 1 KiB to 512 MiB");
         }
+    }
+
+    public StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes) {
+        this(blockBytes, segmentBytes, prewriteBytes, checkpointBytes, Keeping.DEFAULT);
+    }
+
+    public StoreOptions with(Keeping other) {
+        return new StoreOptions(blockBytes, segmentBytes, prewriteBytes, checkpointBytes, other);
     }
 
     /** The size at which a block of history is cut. It pays for one certificate and one index entry, and is read whole. */

@@ -19,7 +19,7 @@ class CrashTest {
         List<List<JournalRecord>> script = Script.of(seed, 20);
         int crashes = 0;
         for (int step = 0; ; step++) {
-            var machine = new Machine(seed + step);
+            var machine = eitherKind(seed + step);
             machine.power.cutAfter(step);
             int synced = runUntilCut(machine, script, 0);
             if (synced == script.size()) {
@@ -36,7 +36,7 @@ class CrashTest {
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void crashesDuringRecoveryAndLostIndexesChangeNothing(@ForAll long seed) {
         List<List<JournalRecord>> script = Script.of(seed, 50);
-        var machine = new Machine(seed);
+        var machine = eitherKind(seed);
         int synced = 0;
         while (synced < script.size()) {
             machine.power.cutAfter(machine.random.nextInt(machine.random.nextBoolean() ? 12 : 60));
@@ -55,7 +55,7 @@ class CrashTest {
 
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
     void readersSeeEveryAppendWhateverTheBackgroundIsDoing(@ForAll long seed) {
-        var machine = new Machine(seed);
+        var machine = eitherKind(seed);
         var model = new Model();
         Store store = machine.start();
         machine.index.beforeWrite = () -> model.assertHistory(store, machine.random);
@@ -90,6 +90,13 @@ class CrashTest {
         machine.losePower();
 
         assertRecovers(machine, script, script.size() - rest.size());
+    }
+
+    /** Half of them keep journal segments as history, where the others copy the batches. */
+    private static Machine eitherKind(long seed) {
+        var machine = new Machine(seed);
+        machine.options = machine.random.nextBoolean() ? Machine.SMALL : Machine.SMALL.with(Keeping.OFTEN);
+        return machine;
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +22,7 @@ final class MemoryDisk implements Disk {
     private Map<String, File> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
     long bytesRead;
+    long bytesWritten;
     long freeBytes = Long.MAX_VALUE;
     int syncs;
     boolean isFull;
@@ -107,6 +109,7 @@ final class MemoryDisk implements Disk {
         int to = from + (isFull ? bytes.remaining() / 2 : bytes.remaining());
         file.bytes = Arrays.copyOf(file.bytes, Math.max(file.bytes.length, to));
         bytes.get(file.bytes, from, to - from);
+        bytesWritten += to - from;
         file.unsyncedSectors.set(from / SECTOR_BYTES, Math.ceilDiv(to, SECTOR_BYTES));
         if (isFull) {
             throw new IOException("No space left on device");
@@ -142,6 +145,27 @@ final class MemoryDisk implements Disk {
     @Override
     public void delete(String file) {
         changeNames(names -> names.remove(file));
+    }
+
+    @Override
+    public boolean link(String name, String otherName) throws IOException {
+        assertThat(files).doesNotContainKey(otherName);
+        File file = file(name);
+        changeNames(names -> names.put(otherName, file));
+        return true;
+    }
+
+    @Override
+    public boolean hasOtherName(String name) throws IOException {
+        return Collections.frequency(files.values(), file(name)) > 1;
+    }
+
+    /** Counts a file once, however many names it has. */
+    long usedBytes() {
+        return files.values().stream()
+                .distinct()
+                .mapToLong(file -> file.bytes.length)
+                .sum();
     }
 
     @Override

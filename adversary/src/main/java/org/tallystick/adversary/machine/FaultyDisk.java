@@ -70,6 +70,17 @@ public final class FaultyDisk implements Disk {
         unsynced.moved(file, null);
     }
 
+    @Override
+    public boolean link(String file, String otherName) throws IOException {
+        unsynced.willCreate(otherName);
+        return disk.link(file, otherName);
+    }
+
+    @Override
+    public boolean hasOtherName(String file) throws IOException {
+        return disk.hasOtherName(file);
+    }
+
     private void dawdle() throws InterruptedIOException {
         long millis = switches.millis(Fault.SLOW_DISK);
         if (millis > 0) {

@@ -14,6 +14,7 @@ import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Fault;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Keeping;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.StoreOptions;
 
@@ -56,7 +57,9 @@ public final class Drives {
     }
 
     Store openStore(Executor background, Consumer<String> notes) {
-        return Store.open(disk, index, seat, StoreOptions.TINY, background, stage.dice(), notes);
+        // Both ways of making history are tried in every run.
+        StoreOptions options = seat.member() % 2 == 0 ? StoreOptions.TINY : StoreOptions.TINY.with(Keeping.OFTEN);
+        return Store.open(disk, index, seat, options, background, stage.dice(), notes);
     }
 
     void onRecovered(RecoveredState recovered) {

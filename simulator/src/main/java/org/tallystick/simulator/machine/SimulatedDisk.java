@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,6 +102,22 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public boolean link(String name, String otherName) throws IOException {
+        power.draw();
+        SimulatedFile file = file(name);
+        if (files.putIfAbsent(otherName, file) != null) {
+            throw new FileAlreadyExistsException(otherName);
+        }
+        unsyncedNameChanges.add(() -> syncedNames.put(otherName, file));
+        return true;
+    }
+
+    @Override
+    public boolean hasOtherName(String name) throws IOException {
+        return Collections.frequency(files.values(), file(name)) > 1;
+    }
+
+    @Override
     public void syncFolder() {
         power.draw();
         syncedNames.clear();
@@ -144,9 +162,10 @@ final class SimulatedDisk implements Disk {
         unsyncedNameChanges.clear();
         boolean isTorn = false;
         files.clear();
+        var copies = new IdentityHashMap<SimulatedFile, SimulatedFile>();
         for (Map.Entry<String, SimulatedFile> named : syncedNames.entrySet()) {
             isTorn |= named.getValue().losePower(dice);
-            named.setValue(named.getValue().copy());
+            named.setValue(copies.computeIfAbsent(named.getValue(), SimulatedFile::copy));
             files.put(named.getKey(), named.getValue());
         }
         return isTorn;
@@ -180,7 +199,8 @@ final class SimulatedDisk implements Disk {
 
     SimulatedDisk copy() {
         var copy = new SimulatedDisk(power);
-        files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        var copies = new IdentityHashMap<SimulatedFile, SimulatedFile>();
+        files.forEach((name, file) -> copy.files.put(name, copies.computeIfAbsent(file, SimulatedFile::copy)));
         copy.syncedNames.putAll(copy.files);
         return copy;
     }

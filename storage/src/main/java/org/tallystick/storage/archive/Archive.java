@@ -1,14 +1,19 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.journal.JournalRepair;
@@ -20,10 +25,12 @@ public final class Archive {
     private final ArchiveIndex index;
     private final Reclaimer reclaimer;
     private final int fileBytes;
+    private final Keeping keeping;
     private volatile @Nullable Filing filing;
     private long nextFile;
 
-    private Archive(Disk disk, KeyValueStore store, int fileBytes) {
+    private Archive(Disk disk, KeyValueStore store, int fileBytes, Keeping keeping) {
+        this.keeping = keeping;
         this.fileBytes = fileBytes;
         this.disk = disk;
         this.store = store;
@@ -32,9 +39,9 @@ public final class Archive {
     }
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
-    public static Archive open(Disk disk, KeyValueStore store, int fileBytes, Consumer<String> notes)
+    public static Archive open(Disk disk, KeyValueStore store, int fileBytes, Keeping keeping, Consumer<String> notes)
             throws IOException {
-        var archive = new Archive(disk, store, fileBytes);
+        var archive = new Archive(disk, store, fileBytes, keeping);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -52,6 +59,7 @@ public final class Archive {
                 }
             }
         }
+        KeptSegments.deleteOrphans(disk);
         return archive;
     }
 
@@ -65,9 +73,19 @@ public final class Archive {
     }
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
-    public synchronized void add(List<Arrival> arrivals) throws IOException {
+    public synchronized void add(List<Arrival> arrivals, JournalSpan span) throws IOException {
+        // A short span would pin whole segments for the sake of a little data.
+        List<Arrival> staying =
+                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping);
+        var toCopy = new ArrayList<>(arrivals);
+        if (!staying.isEmpty() && KeptSegments.keep(disk, nextFile, span)) {
+            adopt(Filing.writePlaces(newFile(), staying, span));
+            Set<Arrival> done = Collections.newSetFromMap(new IdentityHashMap<>());
+            done.addAll(staying);
+            toCopy.removeIf(done::contains);
+        }
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new Filing(disk, journal, nextFile, arrivals, fileBytes);
+            var files = new Filing(disk, journal, nextFile, toCopy, fileBytes);
             nextFile += files.fileCount();
             filing = files;
             for (HistoryFile file : files.finish()) {

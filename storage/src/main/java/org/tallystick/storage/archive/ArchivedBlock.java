@@ -3,18 +3,22 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.Segments;
 
-/** A block in a history file: each batch's length, the batches, one certificate and a checksum. It is one read. */
+/** A block in a history file: each batch's length, the batches or their places, one certificate and a checksum. */
 record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
     static void encode(Piece piece, ByteWriter out) {
         int from = out.size();
@@ -38,10 +42,7 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
             return null;
         }
         try {
-            Piece whole = parse(readBytes());
-            return new Piece(
-                    whole.batches().subList((int) (afterHeight + 1 - firstHeight()), entry.batchCount()),
-                    whole.certificate());
+            return parse(readBytes(), countUpTo(afterHeight));
         } catch (MalformedException e) {
             throw new MalformedException(disk.describe(file()) + ", byte " + entry.position() + " and the "
                     + entry.length() + " from there: " + e.getMessage());
@@ -50,6 +51,16 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
 
     @Override
     public Optional<BatchLocation> locate(long height) throws IOException {
+        if (entry.isScattered()) {
+            var in = readerOf(readBytes());
+            int index = (int) (height - firstHeight());
+            int length = lengths(in)[index];
+            long place = places(in)[index];
+            return Optional.of(new BatchLocation(
+                    KeptSegments.name(entry.file(), Segments.segmentOf(place)),
+                    Segments.offsetOf(place) + RecordCodec.TYPE_BYTES,
+                    length));
+        }
         ByteBuffer batch = readAll().batches().get((int) (height - firstHeight()));
         return Optional.of(new BatchLocation(file(), (long) entry.position() + batch.position(), batch.remaining()));
     }
@@ -62,7 +73,7 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
         for (int at = 0; at < lengths.capacity(); at += Integer.BYTES) {
             dropped += Integer.toUnsignedLong(lengths.getInt(at));
         }
-        return Math.max(0, entry.length() - dropped);
+        return Math.max(0, entry.storedBytes() - dropped);
     }
 
     /**
@@ -84,24 +95,72 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
         return (int) (height + 1 - firstHeight());
     }
 
-    byte[] readBytes() throws IOException {
+    /** Writes it for another file, with its batches. Damage gets no fresh checksum. */
+    void copyTo(ByteWriter out) throws IOException {
+        if (!entry.isScattered()) {
+            out.raw(readBytes());
+            return;
+        }
+        try {
+            encode(readAll(), out);
+        } catch (MalformedException damaged) {
+            // An empty block reads as damaged.
+        }
+    }
+
+    private byte[] readBytes() throws IOException {
         byte[] bytes = new byte[entry.length()];
         disk.read(file(), entry.position(), ByteBuffer.wrap(bytes));
         return bytes;
     }
 
-    private Piece parse(byte[] bytes) {
-        MalformedException.require(bytes.length > 0, "it was damaged in the journal, before it was moved here");
-        MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
-        var in = new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Checksums.BYTES));
-        var batches = new ArrayList<ByteBuffer>(entry.batchCount());
-        for (int length : in.repeat(entry.batchCount(), ByteReader::u32)) {
-            in.skip(length);
-            batches.add(ByteBuffer.wrap(bytes, in.position() - length, length));
+    private Piece parse(byte[] bytes, int skipped) throws IOException {
+        ByteReader in = readerOf(bytes);
+        int[] lengths = lengths(in);
+        List<ByteBuffer> batches = new ArrayList<>(lengths.length);
+        if (entry.isScattered()) {
+            batches = KeptSegments.read(
+                    disk,
+                    entry.file(),
+                    Arrays.copyOfRange(places(in), skipped, lengths.length),
+                    Arrays.copyOfRange(lengths, skipped, lengths.length));
+            for (int i = 1; i < batches.size() - 1; i++) {
+                Piece.requireBatch(batches.get(i), partition(), firstHeight() + skipped + i);
+            }
+        } else {
+            for (int i = 0; i < lengths.length; i++) {
+                in.skip(lengths[i]);
+                if (i >= skipped) {
+                    batches.add(ByteBuffer.wrap(bytes, in.position() - lengths[i], lengths[i]));
+                }
+            }
         }
-        Piece.requireBatch(batches.getFirst(), partition(), firstHeight());
+        Piece.requireBatch(batches.getFirst(), partition(), firstHeight() + skipped);
         Piece.requireBatch(batches.getLast(), partition(), lastHeight());
         return new Piece(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
+    }
+
+    private static ByteReader readerOf(byte[] bytes) {
+        MalformedException.require(bytes.length > 0, "it was damaged in the journal, before it was moved here");
+        MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
+        return new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Checksums.BYTES));
+    }
+
+    private int[] lengths(ByteReader in) {
+        int[] lengths = new int[entry.batchCount()];
+        for (int i = 0; i < lengths.length; i++) {
+            lengths[i] = in.u32();
+            MalformedException.require(lengths[i] <= Limits.MAX_BATCH_BYTES, "a batch is too large");
+        }
+        return lengths;
+    }
+
+    private long[] places(ByteReader in) {
+        long[] places = new long[entry.batchCount()];
+        for (int i = 0; i < places.length; i++) {
+            places[i] = (long) in.u32() << 32 | in.u32();
+        }
+        return places;
     }
 
     private String file() {

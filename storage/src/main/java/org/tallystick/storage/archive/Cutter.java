@@ -15,6 +15,9 @@ import org.tallystick.storage.device.Disk;
  * It writes nothing, and a block that it cannot read or place stays whole.
  */
 final class Cutter {
+    /** If this many of a block would fit, its batches are taken to be of one size. */
+    private static final int SMALL_BLOCKS = 16;
+
     private final Disk disk;
     private final ArchiveIndex index;
 
@@ -38,10 +41,10 @@ final class Cutter {
                 bytes += block.length();
             }
         }
-        // Most files are ruled out with no read at all, and most of the rest by a few bytes of each block.
+        // Most files are ruled out with no read at all, and most of the rest by a few bytes of each large block.
         long estimate = bytes;
         for (int i = 0; i < cuts.size() && estimate <= maxBytes; i++) {
-            estimate += estimate(file, cuts.get(i));
+            estimate += estimate(file, cuts.get(i), maxBytes);
         }
         if (estimate > maxBytes) {
             return Optional.empty();
@@ -59,7 +62,11 @@ final class Cutter {
         return Optional.of(suffixes);
     }
 
-    private long estimate(long file, Cut cut) {
+    private long estimate(long file, Cut cut, long maxBytes) {
+        Inventory.Item block = cut.item();
+        if (block.length() <= maxBytes / SMALL_BLOCKS) {
+            return block.length() * (block.lastHeight() - cut.afterHeight()) / block.batchCount();
+        }
         try {
             BlockEntry entry = index.block(file, cut.item()).orElse(null);
             return entry == null

@@ -61,10 +61,24 @@ final class Filing {
     private static HistoryFile write(HistoryFile.Writer file, List<Arrival> contents, JournalCopier journal)
             throws IOException {
         var bytes = new ByteWriter();
-        var lifetime = new Lifetime(0, 0);
+        var lifetime = Lifetime.NONE;
         for (Arrival arrival : contents) {
             encode(arrival, journal, bytes.clear());
             file.add(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
+            lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
+        }
+        return file.seal(lifetime);
+    }
+
+    /** Writes a file whose blocks point into segments that were kept for it. */
+    static HistoryFile writePlaces(HistoryFile.Writer file, List<Arrival> contents, JournalSpan span)
+            throws IOException {
+        var bytes = new ByteWriter();
+        var lifetime = Lifetime.NONE;
+        for (Arrival arrival : contents) {
+            ((Arrival.JournalSource) arrival.source()).writePlacesTo(bytes.clear(), span.firstSegment());
+            Checksums.append(bytes, 0);
+            file.addScattered(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
             lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
         }
         return file.seal(lifetime);

@@ -34,8 +34,13 @@ record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
         }
 
         void add(BlockStart start, int batchCount, int batchBytes, ByteWriter block) throws IOException {
-            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), block.size()));
+            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), block.size(), false));
             file.append(block);
+        }
+
+        void addScattered(BlockStart start, int batchCount, int batchBytes, ByteWriter places) throws IOException {
+            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), places.size(), true));
+            file.append(places);
         }
 
         HistoryFile seal(Lifetime lifetime) throws IOException {

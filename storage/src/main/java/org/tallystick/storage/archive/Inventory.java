@@ -23,8 +23,8 @@ record Inventory(long file, Lifetime lifetime, List<Item> items) implements Enco
                 file.number(),
                 file.lifetime(),
                 file.blocks().stream()
-                        .map(block ->
-                                new Item(block.partition(), block.lastHeight(), block.batchCount(), block.length()))
+                        .map(block -> new Item(
+                                block.partition(), block.lastHeight(), block.batchCount(), block.storedBytes()))
                         .toList());
     }
 

@@ -10,11 +10,22 @@ import org.tallystick.ledger.log.Retention;
  * is decided by certified trim points alone.
  *
  * @param dyingFromMillis from then on the end is so near that moving what is left would be wasted work
+ * @param endMillis when its newest batch is as old as the retention
+ * @param goneMillis by then the trim points should have passed it too
  */
-record Lifetime(long dyingFromMillis, long endMillis) implements Encodable {
+record Lifetime(long dyingFromMillis, long endMillis, long goneMillis) implements Encodable {
+    static final Lifetime NONE = new Lifetime(0, 0, 0);
+
     static Lifetime of(long newestMillis, Retention retention) {
         long end = Math.min(newestMillis, Retention.UNLIMITED) + retention.millis();
-        return new Lifetime(end - retention.millis() / 4, end);
+        long margin =
+                retention.millis() / 32 + 2 * retention.clockSlackMillis() + 2 * retention.checkpointIntervalMillis();
+        return new Lifetime(end - retention.millis() / 4, end, end + margin);
+    }
+
+    /** Its blocks are being trimmed one after another, so the last few are not worth moving. */
+    boolean isExpiringAt(long millis) {
+        return endMillis <= millis && millis < goneMillis;
     }
 
     Lifetime orLater(Lifetime other) {
@@ -22,11 +33,11 @@ record Lifetime(long dyingFromMillis, long endMillis) implements Encodable {
     }
 
     static Lifetime read(ByteReader in) {
-        return new Lifetime(in.u64(), in.u64());
+        return new Lifetime(in.u64(), in.u64(), in.u64());
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(dyingFromMillis).i64(endMillis);
+        out.i64(dyingFromMillis).i64(endMillis).i64(goneMillis);
     }
 }

@@ -83,7 +83,11 @@ final class Reclaimer {
                 .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
                 .toList();
         if (!needed.isEmpty()) {
-            int worthMovingAt = trimmed.newestMillis() < file.lifetime().dyingFromMillis() ? 2 : 16;
+            long now = trimmed.newestMillis();
+            if (file.lifetime().isExpiringAt(now)) {
+                return false;
+            }
+            int worthMovingAt = now < file.lifetime().dyingFromMillis() ? 2 : 16;
             Map<Inventory.Item, Suffix> suffixes = cutter.cutToFit(
                             key.file(), needed, bytes(file.items()) / worthMovingAt, trimmed)
                     .orElse(null);
@@ -121,6 +125,7 @@ final class Reclaimer {
             disk.delete(HistoryFile.NAMES.name(key.file()));
             disk.syncFolder();
         }
+        KeptSegments.delete(disk, key.file());
         index.remove(key, file.items());
     }
 
@@ -143,11 +148,8 @@ final class Reclaimer {
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
-                file.add(
-                        block.start(),
-                        block.batchCount(),
-                        block.batchBytes(),
-                        bytes.clear().raw(new ArchivedBlock(disk, block).readBytes()));
+                new ArchivedBlock(disk, block).copyTo(bytes.clear());
+                file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
         }
         archive.adopt(file.seal(lifetime));
@@ -163,11 +165,7 @@ final class Reclaimer {
     }
 
     private boolean exists(long file) {
-        try {
-            return disk.size(HistoryFile.NAMES.name(file)) >= 0;
-        } catch (IOException e) {
-            return false;
-        }
+        return disk.exists(HistoryFile.NAMES.name(file));
     }
 
     private static long bytes(List<Inventory.Item> blocks) {

@@ -15,7 +15,7 @@ import java.util.List;
  *   <li>A file keeps the contents and size that it had at its last {@link #sync}, except where it changed since.
  *   <li>Each {@value #SECTOR_BYTES}-byte sector written since holds the old bytes (zeros, past the old end), the new
  *       ones, or garbage, each by itself. The size is anything between the old and the new.
- *   <li>Each {@link #create}, {@link #rename} and {@link #delete} since the last {@link #syncFolder} happened or did
+ *   <li>Each {@link #create}, {@link #link}, {@link #rename} and {@link #delete} since the last {@link #syncFolder} happened or did
  *       not, each by itself.
  * </ul>
  */
@@ -38,6 +38,14 @@ public interface Disk extends Closeable {
     void create(String file) throws IOException;
 
     long size(String file) throws IOException;
+
+    default boolean exists(String file) {
+        try {
+            return size(file) >= 0;
+        } catch (IOException e) {
+            return false;
+        }
+    }
 
     /** Reads until the buffer is full or the file ends. Throws if there is no such file. */
     void read(String file, long position, ByteBuffer into) throws IOException;
@@ -65,6 +73,15 @@ public interface Disk extends Closeable {
     void rename(String from, String to) throws IOException;
 
     void delete(String file) throws IOException;
+
+    /** Gives a file one more name, which is not in use yet. Returns false if this disk cannot. */
+    default boolean link(String file, String otherName) throws IOException {
+        return false;
+    }
+
+    default boolean hasOtherName(String file) throws IOException {
+        return false;
+    }
 
     /** Makes the list of names durable. */
     void syncFolder() throws IOException;

@@ -26,6 +26,8 @@ public final class FileDisk implements Disk {
     /** The JDK copies a heap buffer through a native one of the same size, which each thread then keeps. */
     private static final int MAX_TRANSFER_BYTES = Limits.MIB;
 
+    private static final int FREEING_STEP_BYTES = 2 * Limits.MIB;
+
     private final Path folder;
     private final FolderLock lock;
 
@@ -154,8 +156,45 @@ public final class FileDisk implements Disk {
     public void delete(String file) throws IOException {
         requireOpen();
         closeWriter(file);
-        Files.delete(folder.resolve(file));
-        readers.invalidate(file);
+        Path path = folder.resolve(file);
+        if (Files.size(path) <= FREEING_STEP_BYTES || !countsNames() || hasOtherName(file)) {
+            Files.delete(path);
+            readers.invalidate(file);
+            return;
+        }
+        // Where freed blocks are discarded at once, the device serves nobody else meanwhile: 10 ms for a whole file.
+        try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            Files.delete(path);
+            readers.invalidate(file);
+            syncFolder();
+            for (long size = channel.size() - FREEING_STEP_BYTES; size > 0; size -= FREEING_STEP_BYTES) {
+                channel.truncate(size);
+            }
+        }
+    }
+
+    @Override
+    public boolean link(String file, String otherName) throws IOException {
+        requireOpen();
+        try {
+            if (!countsNames()) {
+                return false;
+            }
+            Files.createLink(folder.resolve(otherName), folder.resolve(file));
+            return true;
+        } catch (IOException | UnsupportedOperationException refused) {
+            // The caller then makes a copy, which fails clearly if the disk is at fault.
+            return false;
+        }
+    }
+
+    @Override
+    public boolean hasOtherName(String file) throws IOException {
+        return countsNames() && (int) Files.getAttribute(folder.resolve(file), "unix:nlink") > 1;
+    }
+
+    private boolean countsNames() {
+        return folder.getFileSystem().supportedFileAttributeViews().contains("unix");
     }
 
     @Override

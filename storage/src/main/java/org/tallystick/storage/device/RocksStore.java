@@ -45,6 +45,7 @@ public final class RocksStore implements KeyValueStore {
             .setMaxFileOpeningThreads(2)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setBytesPerSync(Limits.MIB) // One large write-back would stall the journal's syncs.
+            .setTargetFileSizeBase(8L * Limits.MIB) // And so would deleting a large file.
             .setAllowFAllocate(false)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)

@@ -17,7 +17,7 @@ public final class SealedFile {
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
     /** A journal's sync may have to wait for one such write, so it is no longer than the disk needs for its full speed. */
-    private static final int WRITE_BYTES = 512 * Limits.KIB;
+    private static final int WRITE_BYTES = 256 * Limits.KIB;
 
     private final Disk disk;
     private final String name;

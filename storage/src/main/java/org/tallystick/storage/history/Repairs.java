@@ -14,6 +14,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.JournalSpan;
 import org.tallystick.storage.archive.Piece;
 import org.tallystick.storage.state.LogBounds;
 import org.tallystick.storage.state.Memory;
@@ -49,13 +50,16 @@ public final class Repairs {
                 ? null
                 : startOf(range, peersStart).orElse(null);
         if (start != null) {
-            blocks.archive.add(List.of(new Arrival(
-                    start,
-                    range.batches().size(),
-                    range.sizeBytes(),
-                    range.last().header().timeMillis(),
-                    memory.retention(partition),
-                    (out, _) -> Piece.of(range).writeWithLengths(out))));
+            blocks.archive.add(
+                    List.of(new Arrival(
+                            start,
+                            range.batches().size(),
+                            range.sizeBytes(),
+                            range.first().header().timeMillis(),
+                            range.last().header().timeMillis(),
+                            memory.retention(partition),
+                            (out, _) -> Piece.of(range).writeWithLengths(out))),
+                    JournalSpan.NONE);
         }
         // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);

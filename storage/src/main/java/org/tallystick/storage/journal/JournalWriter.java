@@ -44,7 +44,8 @@ public final class JournalWriter {
         this.oldSegments =
                 new ArrayDeque<>(Segments.sizes(disk).headMap(segment).keySet());
         // After a loss, the file may not even reach the last frame that the state file names.
-        this.isSegmentOver = fileBytes < offset;
+        // And history may point into a part of it that was cut off, which must not come to hold anything else.
+        this.isSegmentOver = fileBytes < offset || disk.hasOtherName(Segments.name(segment));
     }
 
     /** @param saved the last frame that a durable state file covers. Segments before its own may be reused */
@@ -90,9 +91,16 @@ public final class JournalWriter {
      * old segment if one is free: writing over blocks that exist is quicker to sync, and old frames name old positions.
      */
     private void startNextSegment(int firstNeeded) throws IOException {
-        if (!oldSegments.isEmpty() && oldSegments.getFirst() < firstNeeded) {
-            disk.rename(Segments.name(oldSegments.removeFirst()), Segments.name(segment + 2));
+        String free = !oldSegments.isEmpty() && oldSegments.getFirst() < firstNeeded
+                ? Segments.name(oldSegments.removeFirst())
+                : null;
+        if (free != null && !disk.hasOtherName(free)) {
+            disk.rename(free, Segments.name(segment + 2));
         } else {
+            if (free != null) {
+                // It lives on as history.
+                disk.delete(free);
+            }
             disk.create(Segments.name(segment + 2));
         }
         disk.syncFolder();

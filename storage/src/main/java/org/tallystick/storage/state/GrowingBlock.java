@@ -19,6 +19,7 @@ final class GrowingBlock {
     private long[] places = new long[8 * JournalBlock.FIELDS];
     private int count;
     private long batchBytes;
+    private long firstTimeMillis;
     private long lastTimeMillis;
     private LockProof certificate;
 
@@ -55,6 +56,7 @@ final class GrowingBlock {
                     (long) batch.sizeBytes() << 32 | (i == chain.length - 1 ? record.length() : 0);
             batchBytes += batch.sizeBytes();
             lastTimeMillis = batch.header().timeMillis();
+            firstTimeMillis = at == 0 ? lastTimeMillis : firstTimeMillis;
         }
         certificate = proof;
     }
@@ -78,6 +80,6 @@ final class GrowingBlock {
     }
 
     Arrival arrival(RecordReader records, Retention retention) {
-        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records)::writeTo);
+        return new Arrival(start, count, (int) batchBytes, firstTimeMillis, lastTimeMillis, retention, view(records));
     }
 }

@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.BatchLocation;
+import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.JournalCopier;
@@ -32,7 +33,7 @@ record JournalBlock(
         int count,
         Map<Long, Batch> carried,
         LockProof lastCertificate)
-        implements Block {
+        implements Block, Arrival.JournalSource {
     static final int BATCH_POSITION = 0;
     static final int CERTIFICATE_POSITION = 1;
     static final int LENGTHS = 2;
@@ -64,13 +65,31 @@ record JournalBlock(
         return new Piece(batches, ByteBuffer.wrap(certificate.encode()));
     }
 
-    /** Writes what {@link Arrival.Source} asks for, and makes no object for a batch. */
-    void writeTo(ByteWriter out, JournalCopier journal) throws IOException {
+    @Override
+    public boolean isAllInJournal() {
+        return carried.isEmpty();
+    }
+
+    @Override
+    public void writePlacesTo(ByteWriter out, int firstSegment) {
+        writeLengths(out);
+        for (int i = 0; i < count; i++) {
+            out.i64(places[i * FIELDS + BATCH_POSITION] - Segments.position(firstSegment, 0));
+        }
+        out.put(lastCertificate.cut());
+    }
+
+    private void writeLengths(ByteWriter out) {
+        for (int i = 0; i < count; i++) {
+            out.u32((int) (places[i * FIELDS + LENGTHS] >>> 32));
+        }
+    }
+
+    @Override
+    public void writeTo(ByteWriter out, JournalCopier journal) throws IOException {
         long first = firstHeight();
         long last = lastHeight();
-        for (long height = first; height <= last; height++) {
-            out.u32(batchBytes(height));
-        }
+        writeLengths(out);
         for (long height = first; height <= last; height++) {
             long position = field(height, BATCH_POSITION);
             if (position == HeldBatch.NOWHERE) {

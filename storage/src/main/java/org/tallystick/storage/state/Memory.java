@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -18,10 +17,12 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.JournalSpan;
 import org.tallystick.storage.archive.TrimPoints;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.Segments;
 
 /**
  * Takes synced frames and answers for their sum. Thread-safe. Adding a frame only queues it, and every question first
@@ -41,6 +42,9 @@ public final class Memory implements TrimPoints {
     private final Object checkpointing = new Object();
     private volatile FrameHeader saved;
     private boolean isSaveUnfinished;
+
+    /** Of the frames applied since the last image. */
+    private long journalBytes;
 
     /** Where a publisher stands in a partition. */
     public record Publisher(int row, long nextSequence, long lastHeight) {}
@@ -78,7 +82,9 @@ public final class Memory implements TrimPoints {
         try {
             // No more than were there at the start, or a fast appender would keep a reader here.
             for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {
-                state.apply(queue.remove());
+                Frame frame = queue.remove();
+                state.apply(frame);
+                journalBytes += frame.header().frameBytes();
                 unapplied.decrementAndGet();
             }
         } finally {
@@ -86,7 +92,7 @@ public final class Memory implements TrimPoints {
         }
     }
 
-    private <T extends @Nullable Object> T locked(Supplier<T> work) {
+    private <T> T locked(Supplier<T> work) {
         lock.lock();
         try {
             return work.get();
@@ -108,14 +114,24 @@ public final class Memory implements TrimPoints {
             }
             catchUp();
             var arrivals = new ArrayList<Arrival>();
-            StateImage image = locked(() -> state.lastFrame().equals(saved)
-                    ? null
-                    : state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention))));
-            if (image == null) {
-                return;
+            StateImage image;
+            JournalSpan span;
+            lock.lock();
+            try {
+                if (state.lastFrame().equals(saved)) {
+                    return;
+                }
+                image = state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention)));
+                span = new JournalSpan(
+                        Segments.segmentOf(saved.end()),
+                        Segments.segmentOf(image.lastFrame().position()),
+                        journalBytes);
+                journalBytes = 0;
+            } finally {
+                lock.unlock();
             }
             isSaveUnfinished = true;
-            archive.add(arrivals);
+            archive.add(arrivals, span);
             // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;

@@ -1,0 +1,108 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.Keeping;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.Segments;
+
+/**
+ * Journal segments that live on as history, because their batches were not copied. Those of {@code history-N} have the
+ * second names {@code history-N.0} and so on, so the file system frees each when its last user is gone.
+ */
+final class KeptSegments {
+    private static final Pattern NAME = Pattern.compile("(history-[0-9]+)\\.[0-9]+");
+
+    private KeptSegments() {}
+
+    static String name(long file, int index) {
+        return HistoryFile.NAMES.name(file) + "." + index;
+    }
+
+    /** Those of the arrivals that are to stay where they are, if any. */
+    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping) {
+        long firstMillis =
+                arrivals.stream().mapToLong(Arrival::firstTimeMillis).min().orElse(0);
+        long lastMillis =
+                arrivals.stream().mapToLong(Arrival::lastTimeMillis).max().orElse(0);
+        boolean isBusy = span.bytes() / Keeping.BUSY_BYTES_PER_MILLI >= lastMillis - firstMillis;
+        long leastBytes = isBusy ? keeping.busyBatchBytes() : keeping.batchBytes();
+        var byClass = new TreeMap<Integer, List<Arrival>>();
+        for (Arrival arrival : arrivals) {
+            if (arrival.batchBytes() >= leastBytes * arrival.batchCount()
+                    && arrival.source() instanceof Arrival.JournalSource source
+                    && source.isAllInJournal()) {
+                byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
+                        .add(arrival);
+            }
+        }
+        return byClass.values().stream()
+                .filter(together ->
+                        together.stream().mapToLong(Arrival::batchBytes).sum() * 100
+                                >= span.bytes() * keeping.percent())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Names the segments durably, before the file that points into them exists. Returns false if the disk cannot. */
+    static boolean keep(Disk disk, long file, JournalSpan span) throws IOException {
+        for (int segment = span.firstSegment(); segment <= span.lastSegment(); segment++) {
+            if (!disk.link(Segments.name(segment), name(file, segment - span.firstSegment()))) {
+                delete(disk, file);
+                return false;
+            }
+        }
+        disk.syncFolder();
+        return true;
+    }
+
+    /** The file itself must be gone for good. What a crash leaves is for {@link #deleteOrphans}. */
+    static void delete(Disk disk, long file) throws IOException {
+        for (int index = 0; disk.exists(name(file, index)); index++) {
+            disk.delete(name(file, index));
+        }
+    }
+
+    static void deleteOrphans(Disk disk) throws IOException {
+        var files = new TreeSet<>(disk.list());
+        for (String file : files) {
+            Matcher kept = NAME.matcher(file);
+            if (kept.matches() && !files.contains(kept.group(1))) {
+                disk.delete(file);
+                disk.syncFolder();
+            }
+        }
+    }
+
+    /** Reads the batches at these places, which count segments from the first that was kept, and checks each. */
+    static List<ByteBuffer> read(Disk disk, long file, long[] places, int[] lengths) throws IOException {
+        var names = new HashMap<Integer, String>();
+        var batches = new ArrayList<ByteBuffer>(places.length);
+        for (int i = 0; i < places.length; i++) {
+            String name = names.computeIfAbsent(Segments.segmentOf(places[i]), index -> name(file, index));
+            byte[] record = new byte[lengths[i] + RecordCodec.HELD_OVERHEAD_BYTES];
+            try {
+                disk.read(name, Segments.offsetOf(places[i]), ByteBuffer.wrap(record));
+            } catch (IOException e) {
+                MalformedException.require(disk.exists(name), disk.describe(name) + " is missing");
+                throw e;
+            }
+            if (!Checksums.holds(record, 0, record.length)) {
+                throw new MalformedException(
+                        "the checksum is wrong in " + disk.describe(name) + ", byte " + Segments.offsetOf(places[i]));
+            }
+            batches.add(ByteBuffer.wrap(record, RecordCodec.TYPE_BYTES, lengths[i]));
+        }
+        return batches;
+    }
+}

@@ -1,0 +1,105 @@
+package org.tallystick.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+
+/** Large batches are written once: their journal segments become history. */
+class KeptSegmentsTest {
+    private static final int LARGE_BYTES = 70 * Limits.KIB;
+    private static final StoreOptions OPTIONS = new StoreOptions(512, 256 * Limits.KIB, 0, Limits.MIB);
+
+    private final Machine machine = new Machine(1);
+
+    KeptSegmentsTest() {
+        machine.options = OPTIONS;
+    }
+
+    @Test
+    void largeBatchesAreWrittenOnceAndOutliveTheJournal() {
+        List<List<JournalRecord>> script = script(new Traffic(), 100, LARGE_BYTES, 1000);
+
+        machine.run(script);
+        machine.losePower();
+        machine.index.clear();
+
+        assertThat(machine.disk.bytesWritten).isLessThan(120L * LARGE_BYTES);
+        assertThat(machine.files("journal-")).hasSizeLessThan(10);
+        Model.of(script).assertHistory(machine.start(), machine.random);
+    }
+
+    @Test
+    void batchesOfAPageOrSoAreSortedUnlessTheDiskIsBusy() {
+        var busy = new Machine(2);
+        busy.options = OPTIONS;
+
+        Store calmStore = machine.run(script(new Traffic(), 200, 8 * Limits.KIB, 10));
+        Store busyStore = busy.run(script(new Traffic(), 200, 8 * Limits.KIB, 0));
+
+        assertThat(calmStore.locate(7, 1).orElseThrow().file()).matches("history-[0-9]+");
+        assertThat(busyStore.locate(7, 1).orElseThrow().file()).matches("history-[0-9]+\\.0");
+    }
+
+    @Test
+    void keptSegmentsExpire() {
+        var traffic = new Traffic(_ -> new Retention(30_000, Retention.UNLIMITED));
+        Store store = machine.run(List.of(traffic.createTopics(1, 8)));
+        for (int second = 0; second < 400; second++) {
+            traffic.clockMillis += 1000;
+            traffic.checkpointIfDue(7).ifPresent(batch -> store.appendAndSync(traffic.certified(List.of(batch))));
+            store.appendAndSync(traffic.certified(List.of(traffic.batch(7, 0, new byte[2 * LARGE_BYTES]))));
+            store.diskSpace();
+            machine.runBackground();
+        }
+
+        assertThat(machine.files("history-")).anyMatch(file -> file.endsWith(".0"));
+        assertThat(machine.disk.usedBytes()).isLessThan(60L * 2 * LARGE_BYTES);
+        assertThat(Machine.scrubAll(store)).isEmpty();
+    }
+
+    @Property(tries = 8, shrinking = ShrinkingMode.OFF)
+    void rotOrALostSegmentIsFoundAndRepaired(@ForAll long seed) throws IOException {
+        List<List<JournalRecord>> script = script(new Traffic(), 40, LARGE_BYTES, 1000);
+        var own = new Machine(seed);
+        own.options = OPTIONS;
+        Store peer = new Machine(2).run(script);
+        Store store = own.run(script);
+        BatchLocation place = store.locate(7, 1 + own.random.nextInt(10)).orElseThrow();
+        assertThat(place.file()).matches("history-[0-9]+\\.[0-9]+");
+        if (own.random.nextBoolean()) {
+            own.disk.delete(place.file());
+        } else {
+            own.disk.flipBit(place.file(), place.position() + own.random.nextInt(place.length()));
+        }
+
+        assertThat(Machine.scrubAll(store)).isNotEmpty();
+        for (int round = 0; round < 20 && !store.damage().isEmpty(); round++) {
+            Height after = store.damage().getFirst();
+            store.repair(peer.read(after.partition(), after.height(), 1).orElseThrow(), null);
+        }
+
+        assertThat(Machine.scrubAll(store)).isEmpty();
+        Model.of(script).assertHistory(store, own.random);
+    }
+
+    private static List<List<JournalRecord>> script(Traffic traffic, int batches, int bytes, int gapMillis) {
+        var random = new Random(1);
+        var script = new ArrayList<List<JournalRecord>>();
+        for (int i = 0; i < batches; i++) {
+            traffic.clockMillis += gapMillis;
+            script.add(traffic.certified(List.of(traffic.batch(7 + i % 2, 0, Samples.bytes(bytes, random)))));
+        }
+        return script;
+    }
+}
