@@ -59,14 +59,25 @@ final class Ordering {
 
     /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
     void retry(Partition partition) {
+        List<Slot> slots = partition.slots;
+        while (!slots.isEmpty() && slots.getFirst().isClosed) {
+            slots.removeFirst();
+        }
+        if (!slots.isEmpty()
+                && (partition.hasStuckSlots || slots.getFirst().leaf.height() <= partition.certifiedHeight())) {
+            retryEach(partition);
+        }
+    }
+
+    private void retryEach(Partition partition) {
+        partition.hasStuckSlots = false;
         long heldHeight = 0;
-        boolean hasClosed = false;
         for (int i = 0; i < partition.slots.size(); i++) {
             Slot slot = partition.slots.get(i);
-            hasClosed |= slot.isClosed;
             if (slot.leaf.height() > Math.max(heldHeight, partition.chain.tipHeight()) + 1
                     && slot.leaf.view() == partition.view()) {
                 // A replica that is behind has many of these, and none can move before its parent has.
+                partition.hasStuckSlots = true;
                 continue;
             }
             if (slot.isClosed) {
@@ -83,16 +94,18 @@ final class Ordering {
                 proofs.journal(context.outbox);
             }
             heldHeight = slot.isAttested ? slot.leaf.height() : heldHeight;
-            hasClosed |= slot.isClosed;
         }
-        if (hasClosed) {
-            partition.dropClosedSlots();
-        }
+        partition.slots.removeIf(slot -> slot.isClosed);
     }
 
     /** Leaves may have been waiting for their partition, their governance height, or this replica's right to vote. */
     void retryAll() {
-        rounds.forEach(round -> round.forEachOpenSlot(this::place));
+        rounds.forEach(round -> round.forEachOpenSlot(slot -> {
+            place(slot);
+            if (slot.partition != null) {
+                slot.partition.hasStuckSlots = true;
+            }
+        }));
     }
 
     private void place(Slot slot) {
@@ -165,6 +178,7 @@ final class Ordering {
         if (slot.votes(Phase.COMMIT) >= quorum || slot.votes(Phase.ATTEST) > context.seat.maxFaulty()) {
             commit(partition, slot, proofs);
         }
+        partition.hasStuckSlots |= !slot.isClosed && (!slot.isPrepared || slot.votes(Phase.ATTEST) >= quorum);
     }
 
     /**
@@ -219,7 +233,13 @@ final class Ordering {
     private void commit(Partition partition, Slot slot, Proofs proofs) {
         boolean shouldAttest = !slot.isAttested && partition.maySpeak();
         boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
-        List<Batch> path = shouldAttest || isCertified ? partition.chain.pathThrough(List.of(slot.batch)) : null;
+        if (!shouldAttest && !isCertified) {
+            return;
+        }
+        // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.
+        List<Batch> path = !isCertified && partition.chain.backs(slot.batch)
+                ? List.of()
+                : partition.chain.pathThrough(List.of(slot.batch));
         if (path == null) {
             return;
         }

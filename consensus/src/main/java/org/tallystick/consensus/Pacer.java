@@ -1,22 +1,22 @@
 package org.tallystick.consensus;
 
 /** Bounds how often something costly is done. A short burst goes at once, so a lone message never waits. */
-final class Pacer {
+public final class Pacer {
     private final long intervalMicros;
     private final int burst;
     private long paidUntil = Context.NEVER;
 
-    Pacer(long intervalMicros, int burst) {
+    public Pacer(long intervalMicros, int burst) {
         this.intervalMicros = intervalMicros;
         this.burst = burst;
     }
 
     /** The earliest time for the next. */
-    long nextAt() {
+    public long nextAt() {
         return paidUntil - (burst - 1) * intervalMicros;
     }
 
-    void spend(long now) {
+    public void spend(long now) {
         paidUntil = Math.max(paidUntil, now) + intervalMicros;
     }
 }

@@ -37,6 +37,9 @@ final class Partition {
     /** True if it started this view itself since its last restart, and so knows all that it proposed in it. */
     boolean mayPropose;
 
+    /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
+    boolean hasStuckSlots;
+
     // Whether it is on each of the replica's work lists.
     boolean isChanged;
 
@@ -183,14 +186,6 @@ final class Partition {
         markChanged();
     }
 
-    void dropClosedSlots() {
-        if (slots.size() == 1 && slots.getFirst().isClosed) {
-            slots.clear();
-        } else {
-            slots.removeIf(slot -> slot.isClosed);
-        }
-    }
-
     void prepare(Leaf leaf) {
         preparedView = leaf.view();
         preparedHeight = leaf.height();
@@ -237,6 +232,7 @@ final class Partition {
         askedView = Math.max(askedView, view);
         context.outbox.record(new JournalRecord.View(id, view, askedView));
         isStarted = false;
+        hasStuckSlots = true;
         mayPropose = false;
         inheritedHeight = 0;
         chain.backOnly(List.of());

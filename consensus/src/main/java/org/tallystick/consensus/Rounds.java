@@ -94,6 +94,8 @@ final class Rounds {
             share.rounds.remove(round);
         }
         if (slot.partition != null) {
+            slot.partition.hasStuckSlots |=
+                    slot.partition.slots.getFirst() != slot && !slot.partition.slots.getFirst().isClosed;
             slot.partition.markChanged();
         }
     }

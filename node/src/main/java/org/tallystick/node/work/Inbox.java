@@ -35,11 +35,11 @@ public final class Inbox {
         return inputs.isEmpty();
     }
 
-    /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. */
-    void takeShare(Replica replica) {
+    /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
+    boolean takeShare(Replica replica) {
         creditNanos = Math.min(SHARE_NANOS, creditNanos + SHARE_NANOS);
         if (inputs.isEmpty()) {
-            return;
+            return false;
         }
         long start = System.nanoTime();
         long usedNanos = 0;
@@ -50,6 +50,8 @@ public final class Inbox {
         creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - usedNanos);
         if (inputs.isEmpty()) {
             whenEmpty.run();
+            return false;
         }
+        return creditNanos <= 0;
     }
 }

@@ -6,10 +6,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Pacer;
 import org.tallystick.consensus.Replica;
 
 /** The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty. */
 public final class ReplicaThread implements AutoCloseable {
+    /** Waking costs both threads more than most inputs do, and what a turn sends is paced anyway. */
+    private static final long TURN_MICROS = 1_000;
+
+    /** A lone message takes about this many turns, and waits for none of them. */
+    private static final int BURST_TURNS = 24;
+
+    private final Pacer pacer = new Pacer(TURN_MICROS, BURST_TURNS);
     private final long startNanos = System.nanoTime();
     private final List<Inbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;
@@ -61,14 +69,30 @@ public final class ReplicaThread implements AutoCloseable {
         while (!isStopping) {
             long startMicros = nowMicros();
             replica.setTime(startMicros, System.currentTimeMillis());
+            boolean isBehind = false;
             for (Inbox inbox : inboxes) {
-                inbox.takeShare(replica);
+                isBehind |= inbox.takeShare(replica);
             }
             long dueMicros = replica.finishTurn();
             afterEachTurn.run();
             turns.increment();
             busyMicros.add(nowMicros() - startMicros);
-            sleepUntil(dueMicros);
+            if (!isBehind) {
+                letInputGather(dueMicros);
+                sleepUntil(dueMicros);
+            }
+        }
+    }
+
+    private void letInputGather(long dueMicros) {
+        long now = nowMicros();
+        long restMicros = Math.min(pacer.nextAt(), dueMicros) - now;
+        // A turn that a timer cut short must not run up a debt.
+        if (pacer.nextAt() <= now + TURN_MICROS) {
+            pacer.spend(now);
+        }
+        if (restMicros > 0) {
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(restMicros));
         }
     }
 
