@@ -31,6 +31,9 @@ final class Ballots {
     @Nullable
     NewView start;
 
+    /** When the present leader, though it seemed well, was last found overdue here. */
+    long timedOutAt = Context.NEVER;
+
     long remindedAt = Context.NEVER;
     long queriedAt = Context.NEVER;
 
@@ -45,6 +48,7 @@ final class Ballots {
     void onEntering(long view) {
         ownAsk = null;
         start = null;
+        timedOutAt = Context.NEVER;
         queriedAt = Context.NEVER;
         reports.values().removeIf(report -> report.statement().view() < view);
     }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
@@ -39,6 +40,7 @@ final class CatchUp {
     private final Peers peers;
     private final Settlement settlement;
     private final List<Source> sources;
+    private final CatchUpPace pace;
     private long lastQueryId;
     private int firstToAsk;
     private long bytesFetched;
@@ -49,12 +51,22 @@ final class CatchUp {
         this.certified = certified;
         this.peers = peers;
         this.settlement = settlement;
+        pace = new CatchUpPace(context);
         sources = IntStream.range(0, context.seat.size())
                 .mapToObj(_ -> new Source())
                 .toList();
     }
 
-    void onHeights(Peer peer, List<Height> heights) {
+    void onProposal(Proposal proposal) {
+        for (int i = 0; pace.isBehind() && i < proposal.entries().size(); i++) {
+            pace.onProposal(proposal.entries().get(i).batch().sizeBytes());
+        }
+    }
+
+    void onHeights(Peer peer, List<Height> heights, boolean isSurvey) {
+        if (!isSurvey && !heights.isEmpty()) {
+            pace.onProgress(peer.member);
+        }
         for (Height height : heights) {
             if (!has(height) && peer.claims.size() <= Catalog.MAX_PARTITIONS_PER_GROUP) {
                 Peer.Claim claim = peer.claims.computeIfAbsent(height.partition(), _ -> new Peer.Claim());
@@ -66,8 +78,10 @@ final class CatchUp {
 
     void onReply(Peer peer, HistoryReply reply) {
         boolean helped = false;
+        long replyBytes = 0;
         var starts = reply.startsByPartition();
         for (CertifiedRange range : reply.ranges()) {
+            replyBytes += range.sizeBytes();
             Partition partition = partitions.get(range.partition());
             if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {
                 LogStart start = starts.get(partition.id);
@@ -92,6 +106,7 @@ final class CatchUp {
         if (reply.id() == source.queryId && !source.asked.isEmpty()) {
             source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Context.NEVER);
             source.asked = List.of();
+            pace.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
             source.busyUntil = helped ? context.now : context.now + GRACE_MICROS;
             if (helped) {
                 fetch();
@@ -139,6 +154,7 @@ final class CatchUp {
     }
 
     void step() {
+        pace.setBehind(peers.standing() == Standing.CATCHING_UP);
         for (Peer peer : peers.others()) {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
                 raiseTarget(peer, peer.head);
@@ -161,7 +177,7 @@ final class CatchUp {
     private void fetch() {
         List<Peer> others = peers.others();
         firstToAsk = (firstToAsk + 1) % others.size();
-        for (int i = 0; i < others.size() && context.canStoreBatches(); i++) {
+        for (int i = 0; i < others.size() && context.canStoreBatches() && pace.allowsQuery(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
             if (peers.isAlive(peer.member) && context.now >= sources.get(peer.member).busyUntil) {
                 fetchFrom(peer);
@@ -184,6 +200,7 @@ final class CatchUp {
         if (!asked.isEmpty()) {
             Source source = sources.get(peer.member);
             source.queryId = ++lastQueryId;
+            pace.charge(HistoryServer.REPLY_BYTES);
             source.asked = asked;
             source.busyUntil = context.now + REPLY_TIMEOUT_MICROS;
             List<Height> after = asked.stream()

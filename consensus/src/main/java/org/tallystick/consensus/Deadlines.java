@@ -122,6 +122,9 @@ final class Deadlines {
                     && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
+            if (!isLeaderDown && !peers.isQuiet(partition.leader())) {
+                partition.ballots().timedOutAt = context.now;
+            }
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);

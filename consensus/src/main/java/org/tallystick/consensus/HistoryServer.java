@@ -15,7 +15,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /** Answers peers that are catching up. It reads the disk, so it runs away from the replica's thread. */
 public final class HistoryServer {
-    private static final int REPLY_BYTES = 2 * Limits.MIB;
+    static final int REPLY_BYTES = 2 * Limits.MIB;
     private static final int RANGE_BYTES = Limits.MIB;
 
     private final History history;

@@ -125,6 +125,7 @@ public final class Replica {
                 }
             }
             case Proposal proposal -> {
+                catchUp.onProposal(proposal);
                 if (context.canTakeProposals()) {
                     ordering.onProposal(sender, proposal, inspected.admitted());
                 }
@@ -186,7 +187,7 @@ public final class Replica {
         if (survey != null) {
             amnesia.onSurvey(peer.member, survey);
         }
-        catchUp.onHeights(peer, heartbeat.heights());
+        catchUp.onHeights(peer, heartbeat.heights(), heartbeat.survey() != null);
     }
 
     /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */

@@ -133,8 +133,7 @@ final class ViewChanges {
         long toEnter = highestWith(context.seat.quorum(), partition);
         if (toEnter > partition.view()) {
             if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
-                int leader = partition.leader();
-                peers.onDeposed(leader, isComplaining(partition) && peers.isFit(leader) && !peers.isQuiet(leader));
+                peers.onDeposed(partition.leader(), ballots.timedOutAt >= oldestLiveAsk());
             }
             partition.enter(toEnter);
             report(partition);

@@ -11,7 +11,7 @@ import org.tallystick.ledger.wire.ToNode;
  */
 final class Liveness {
     private static final long QUIET_MICROS = 300 * Agenda.MILLIS;
-    private static final long PONG_PATIENCE_MICROS = 600 * Agenda.MILLIS;
+    private static final long PONG_PATIENCE_MICROS = 400 * Agenda.MILLIS;
     private static final long OWN_PAUSE_MICROS = 100 * Agenda.MILLIS;
     /** Long, because the client leaves as soon as another member answers, and until then this link is its best hope. */
     private static final long DEAD_MICROS = 30 * Agenda.SECONDS;
@@ -93,10 +93,12 @@ final class Liveness {
 
     private void judge(Link link, long unansweredMicros) {
         String detail = "it has been silent for " + link.silenceMicros() / Agenda.MILLIS + " ms";
+        long leftMicros = patience.micros() * route.patienceFactor() - unansweredMicros;
         if (unansweredMicros >= DEAD_MICROS) {
             link.fail(Reason.FROZEN, detail);
-        } else if (unansweredMicros >= patience.micros() * route.patienceFactor()
-                && route.suspect(this, Reason.FROZEN, detail)) {
+        } else if (leftMicros > 0) {
+            tick.setIn(leftMicros);
+        } else if (route.suspect(this, Reason.FROZEN, detail)) {
             patience.ranOut();
         }
     }
