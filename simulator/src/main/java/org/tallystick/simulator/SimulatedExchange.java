@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -110,9 +111,13 @@ public final class SimulatedExchange {
     }
 
     public void createTopic(String name, int partitions, Retention retention, int home, Consumer<Topic> whenCreated) {
+        createTopic(new CreateTopic(name, partitions, retention), home, whenCreated);
+    }
+
+    public void createTopic(CreateTopic command, int home, Consumer<Topic> whenCreated) {
         var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
         admin.use(client -> admin.whenDone(
-                client.createTopic(name, partitions, retention),
+                client.createTopic(command),
                 creation -> {
                     admin.kill();
                     whenCreated.accept(creation.topic());

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -43,7 +44,8 @@ final class Traffic {
 
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
-        exchange.createTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.nextInt(members), topic -> {
+        var command = new CreateTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15));
+        exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
                 exchange.subscriberAt(dice.nextInt(members), topic);
@@ -154,7 +156,13 @@ final class Traffic {
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
                     RogueApp rogue = exchange.conspiracy().rogueApp();
-                    if (dice.nextBoolean()) {
+                    if (dice.chance(0.4)) {
+                        rogue.publishUnsigned(
+                                dice.nextInt(members),
+                                partition,
+                                dice.nextInt(members),
+                                dice.someOf(exchange.stage().founders().members(), 0.7));
+                    } else if (dice.nextBoolean()) {
                         rogue.publishWithBadTags(partition, dice.nextInt(members));
                     } else {
                         rogue.publishTwoVersions(partition, dice.nextInt(members), dice.nextInt(members));

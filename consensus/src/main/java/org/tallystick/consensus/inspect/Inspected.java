@@ -51,8 +51,10 @@ public final class Inspected {
     }
 
     void add(Doubt doubt) {
-        if (doubts.stream().noneMatch(other -> other.issuer() == doubt.issuer())) {
-            doubts.add(doubt);
-        }
+        doubts.add(doubt);
+    }
+
+    boolean hasDoubtAbout(int issuer) {
+        return doubts.stream().anyMatch(doubt -> doubt.issuer() == issuer);
     }
 }

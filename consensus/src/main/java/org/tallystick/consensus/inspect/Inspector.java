@@ -67,17 +67,26 @@ public final class Inspector {
 
     /** Checks a message from {@code sender}, whom the link has authenticated. */
     public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
+        return inspect(sender, message, publishers.tagsSuffice(message));
+    }
+
+    /** The same, but null if that would take public-key work on publishers, of which one message can hold thousands. */
+    public @Nullable Inspected inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
+        return publishers.tagsSuffice(message) ? inspect(sender, message, true) : null;
+    }
+
+    private Inspected inspect(int sender, PeerMessage message, boolean tagsSuffice) throws InvalidProofException {
         check(sender != seat.member(), "a message claims to come from this node");
         var result = new Inspected(sender, message);
         switch (message) {
-            case Proposal proposal -> result.admitted = admittedEntries(proposal, result);
+            case Proposal proposal -> result.admitted = admittedEntries(proposal, tagsSuffice, result);
             case Envelope envelope -> {
                 check(envelope.signer() == sender, "an envelope is another member's");
                 envelopeChecks.increment();
                 verifier.verifyEnvelope(
                         seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
             }
-            case Relay relay -> publishers.inspect(relay, result);
+            case Relay relay -> publishers.inspect(relay, tagsSuffice, result);
             case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
             case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
             case NewViews views -> {
@@ -117,7 +126,8 @@ public final class Inspector {
         return IntStream.range(0, seat.size()).filter(publishers::suspects).count();
     }
 
-    private BitSet admittedEntries(Proposal proposal, Inspected result) throws InvalidProofException {
+    private BitSet admittedEntries(Proposal proposal, boolean tagsSuffice, Inspected result)
+            throws InvalidProofException {
         var admitted = new BitSet();
         var partitions = new HashSet<Integer>();
         for (int i = 0; i < proposal.entries().size(); i++) {
@@ -131,8 +141,9 @@ public final class Inspector {
                     header.group() == seat.groupId()
                             && header.epoch() == seat.roster().epoch(),
                     "a batch is for another group or epoch");
-            if (!entry.admissions().isEmpty() && publishers.admits(entry, result)) {
-                admitted.set(i);
+            if (!entry.admissions().isEmpty()) {
+                check(entry.admissions().size() == entry.batch().slices().size(), "a batch lacks admissions");
+                admitted.set(i, tagsSuffice || publishers.admits(entry, result));
             }
         }
         return admitted;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.KnownApps.App;
 import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.Signature;
@@ -37,17 +38,11 @@ final class Publishers {
     /** A member's apps may take about a twentieth of a core with slices that lack this node's tag. */
     private static final int UNTAGGED_PER_SECOND = 1_000;
 
-    /** An honest peer passes bad signatures on for one round trip, until a doubt reaches it. */
-    private static final int BAD_SIGNATURES_AT_ONCE = 8_192;
-
-    private static final int BAD_SIGNATURES_PER_SECOND = 50;
-
     private final Seat seat;
     private final KnownApps apps;
     private final LongSupplier clockMicros;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final Budgets untaggedByIssuer;
-    private final Budgets badSignaturesByPeer;
     private final AtomicLongArray suspectedUntil;
     private final LongAdder signatureChecks = new LongAdder();
 
@@ -56,7 +51,6 @@ final class Publishers {
         this.apps = apps;
         this.clockMicros = clockMicros;
         untaggedByIssuer = new Budgets(seat.size(), UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND, clockMicros);
-        badSignaturesByPeer = new Budgets(seat.size(), BAD_SIGNATURES_PER_SECOND, BAD_SIGNATURES_AT_ONCE, clockMicros);
         suspectedUntil = new AtomicLongArray(seat.size());
         for (int member = 0; member < seat.size(); member++) {
             suspectedUntil.set(member, UNSUSPECTED);
@@ -93,10 +87,51 @@ final class Publishers {
         return new Authentic(topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, true);
     }
 
+    /** True if every slice is vouched for by its tag, and nothing in the message calls for a publisher's signature. */
+    boolean tagsSuffice(PeerMessage message) {
+        return switch (message) {
+            case Relay relay -> !relay.isLate() && tagsSuffice(relay);
+            case Proposal proposal -> tagsSuffice(proposal);
+            case Doubt _ -> false;
+            default -> true;
+        };
+    }
+
+    private boolean tagsSuffice(Relay relay) {
+        for (Submission submission : relay.submissions()) {
+            App app = apps.remembered(submission.header().publisher(), submission.admission());
+            if (app == null
+                    || suspects(app.issuer)
+                    || !isVouchedByTag(app, submission.slice(), submission.admission())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean tagsSuffice(Proposal proposal) {
+        for (Proposal.Entry entry : proposal.entries()) {
+            List<Slice> slices = entry.batch().slices();
+            int count = Math.min(slices.size(), entry.admissions().size());
+            for (int i = 0; i < count; i++) {
+                Admission admission = entry.admissions().get(i);
+                App app = apps.remembered(slices.get(i).header().publisher(), admission);
+                if (app == null || !isVouchedByTag(app, slices.get(i), admission)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** A late slice may get a leader blamed, so it must be one that every honest member would accept. */
-    void inspect(Relay relay, Inspected result) throws InvalidProofException {
+    void inspect(Relay relay, boolean tagsSuffice, Inspected result) throws InvalidProofException {
         var slices = new ArrayList<Authentic>(relay.submissions().size());
         for (Submission submission : relay.submissions()) {
+            if (tagsSuffice) {
+                slices.add(new Authentic(submission, false));
+                continue;
+            }
             Slice slice = submission.slice();
             App app = appOf(slice, submission.admission());
             if (!relay.isLate() && !suspects(app.issuer) && isVouchedByTag(app, slice, submission.admission())) {
@@ -111,7 +146,7 @@ final class Publishers {
     /** A follower takes even a suspect's tag. To refuse what the leader took would only leave the batch stuck. */
     boolean admits(Proposal.Entry entry, Inspected result) throws InvalidProofException {
         List<Slice> slices = entry.batch().slices();
-        check(entry.admissions().size() == slices.size(), "a batch lacks admissions");
+
         for (int i = 0; i < slices.size(); i++) {
             Slice slice = slices.get(i);
             Admission admission = entry.admissions().get(i);
@@ -160,13 +195,17 @@ final class Publishers {
         return !isGovernance(slice) && app.hasTagged(slice.digest(), admission, seat.member());
     }
 
-    /** The sender may be honest, and have been misled by a tag that was good for it. */
-    private boolean isSignedOrDoubt(App app, Slice slice, Admission admission, Inspected result)
-            throws InvalidProofException {
+    /**
+     * The sender may be honest, and have been misled by a tag that was good for it. One bad signature settles the matter for
+     * that member's apps in this message: an honest sender will learn of it, and send their good slices again.
+     */
+    private boolean isSignedOrDoubt(App app, Slice slice, Admission admission, Inspected result) {
+        if (result.hasDoubtAbout(app.issuer)) {
+            return false;
+        }
         if (isSigned(app, slice.header(), slice.authorship())) {
             return true;
         }
-        check(badSignaturesByPeer.tryTake(result.sender()), "it keeps passing on slices with bad signatures");
         result.add(Doubt.of(slice, admission));
         return false;
     }

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,9 @@ public final class InboundPeers implements Acceptor {
     private static final List<Lane> LANES_IN_TURN =
             List.of(Lane.PROPOSALS, Lane.VOTES, Lane.REQUESTS, Lane.VIEWS, Lane.HISTORY);
 
+    /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
+    private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
+
     private record Sender(String name, Map<Lane, Inlet> inlets, LongAdder rejected, Warnings warnings) {
         Inlet inlet(Lane lane) {
             return Objects.requireNonNull(inlets.get(lane));
@@ -61,6 +67,10 @@ public final class InboundPeers implements Acceptor {
     private final PeerReceiver receiver;
     private final Refusals refusals;
     private final LongAdder bytesReceived;
+
+    /** Idle in steady state. Each inlet has at most one task here, which bounds the threads. */
+    private final Executor signatureThreads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("signatures-", 0).daemon().factory());
 
     public InboundPeers(
             Seat seat,
@@ -173,7 +183,13 @@ public final class InboundPeers implements Acceptor {
 
     private void inspect(int member, PeerMessage message) {
         try {
-            Inspected inspected = inspector.inspect(member, message);
+            Inspected inspected = inspector.inspectByTags(member, message);
+            if (inspected == null) {
+                sender(member)
+                        .inlet(message.lane())
+                        .doAside(signatureThreads, () -> inspectBySignatures(member, message));
+                return;
+            }
             // The replica numbers its queries from 1 up, and repairs count down.
             if (message instanceof HistoryReply reply && reply.id() < 0) {
                 repairReplies.accept(member, reply);
@@ -182,6 +198,18 @@ public final class InboundPeers implements Acceptor {
             }
         } catch (InvalidProofException e) {
             reject(member, message.lane(), e.getMessage(), null);
+        }
+    }
+
+    private void inspectBySignatures(int member, PeerMessage message) {
+        try {
+            Inspected inspected = inspector.inspect(member, message);
+            sender(member).inlet(message.lane()).deliver(inspected);
+            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
+        } catch (InvalidProofException e) {
+            reject(member, message.lane(), e.getMessage(), null);
+        } catch (RuntimeException e) {
+            reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.node.peers;
 
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.ledger.log.Limits;
@@ -25,6 +26,7 @@ final class Inlet {
     private @Nullable Connection connection;
     private long waitingBytes;
     private boolean isPenalized;
+    private int asideTasks;
 
     Inlet(Loop loop, ReplicaThread replica) {
         this.loop = loop;
@@ -54,6 +56,23 @@ final class Inlet {
         }
     }
 
+    /** Stops reading until the task has run on another thread. So it holds up this lane of this peer, and nothing else. */
+    void doAside(Executor threads, Runnable task) {
+        addAsideTasks(1);
+        threads.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                addAsideTasks(-1);
+            }
+        });
+    }
+
+    private synchronized void addAsideTasks(int change) {
+        asideTasks += change;
+        regulate();
+    }
+
     /** An honest peer never earns this. A liar gets to waste the checks of five messages a second. */
     synchronized void penalize(int member) {
         if (!isPenalized) {
@@ -76,7 +95,7 @@ final class Inlet {
 
     private void regulate() {
         if (connection != null) {
-            connection.setReading(!isPenalized && waitingBytes <= MAX_WAITING_BYTES);
+            connection.setReading(!isPenalized && asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
@@ -22,6 +23,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
@@ -54,7 +56,7 @@ public final class Auditor {
         this.world = world;
         this.chronicle = chronicle;
         cast = new Cast(founders);
-        log = new LogAudit(world, cast, chronicle);
+        log = new LogAudit(world, cast, chronicle, founders.roster());
         retention = new RetentionAudit(world, founders, chronicle);
         apps = new AppAudit(world, cast, chronicle);
         founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
@@ -135,6 +137,14 @@ public final class Auditor {
                     height >= owed,
                     () -> cast.nameOf(member) + " is at " + height + " of " + owed + " in partition " + partition);
         });
+    }
+
+    /** The member has taken this doubt for proof against an app. */
+    public void onSuspicion(int member, Doubt doubt) {
+        Invariant.NO_APP_IS_FRAMED.require(
+                chronicle.isUnsigned(Slice.digestOf(doubt.header(), doubt.authorship())),
+                () -> cast.nameOf(member) + " suspects the publisher of " + Describe.slice(doubt.header()));
+        world.record(Milestone.MALICE_PROVEN, cast.nameOf(member));
     }
 
     public void onCertified(int member, CertifiedRange range) {

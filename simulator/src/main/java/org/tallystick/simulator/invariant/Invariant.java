@@ -21,6 +21,10 @@ public enum Invariant {
     P5_READABLE_WHEN_CUT_OFF,
     /** Every slice in the log was sent by its publisher. */
     P6_NO_FORGERY,
+    /** The governance log, and a topic that asks for it, hold no slice with a bad signature. */
+    SIGNED_WHERE_PROMISED,
+    /** Only a bad signature that an app really sent brings suspicion on its member. */
+    NO_APP_IS_FRAMED,
     /** An honest publisher's message fails only for a true reason. */
     P6_NO_FALSE_FAILURE,
     /** A node answers nothing about the log until it has what its peers had when it started. */

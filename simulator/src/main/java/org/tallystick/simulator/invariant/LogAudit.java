@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
@@ -15,6 +16,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
 import org.tallystick.simulator.world.Milestone;
@@ -28,9 +30,11 @@ final class LogAudit {
     private final Cast cast;
     private final Chronicle chronicle;
     private final Map<Lane, SliceHeader> latest = new HashMap<>();
+    private final Catalog catalog;
     private long latestDateAllowed;
 
-    LogAudit(World world, Cast cast, Chronicle chronicle) {
+    LogAudit(World world, Cast cast, Chronicle chronicle, Roster roster) {
+        catalog = new Catalog(roster);
         this.world = world;
         this.cast = cast;
         this.chronicle = chronicle;
@@ -82,8 +86,19 @@ final class LogAudit {
                         && batch.header().governanceHeight()
                                 <= chronicle.log(Catalog.GOVERNANCE_PARTITION).size(),
                 () -> "certified " + batch.header());
+        boolean isGovernance = batch.partition() == Catalog.GOVERNANCE_PARTITION;
+        if (isGovernance) {
+            catalog.apply(batch);
+        }
+        boolean mustBeSigned = isGovernance
+                || catalog.topicOf(batch.partition())
+                        .filter(Topic::checksSignatures)
+                        .isPresent();
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
+            Invariant.SIGNED_WHERE_PROMISED.require(
+                    !mustBeSigned || !chronicle.isUnsigned(slice.digest()),
+                    () -> Describe.slice(header) + " has a bad signature");
             Invariant.P6_NO_FORGERY.require(
                     chronicle.admissionOf(slice).isPresent(), () -> Describe.slice(header) + " was never sent");
             SliceHeader before = latest.put(new Lane(header.publisher(), header.partition()), header);

@@ -39,6 +39,7 @@ public final class Liar implements Conduct {
         tactics = List.of(
                 new RetentionLies(this),
                 new ProposalLies(this),
+                new TagLies(this),
                 new NewViewLies(this),
                 new ViewLies(this),
                 votes,

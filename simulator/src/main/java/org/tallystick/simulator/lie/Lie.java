@@ -67,8 +67,13 @@ public enum Lie {
     OLD_SEQUENCE_NUMBER,
     FALSE_ANSWER,
 
-    /** Told by a publisher, like the two that follow. */
+    TAGS_STRIPPED,
+    BAD_SIGNATURES_RELAYED,
+    FALSE_DOUBT,
+
+    /** Told by a publisher, like those that follow. */
     BAD_TAGS,
+    TAGS_FOR_SOME_ON_A_BAD_SIGNATURE,
     GOOD_TAGS_ON_A_BAD_SIGNATURE,
     TWO_SLICES_WITH_ONE_NUMBER
 }

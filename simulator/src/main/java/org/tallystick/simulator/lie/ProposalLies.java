@@ -144,7 +144,9 @@ final class ProposalLies implements Tactics {
     /** Aardvark's attack. The victims can never accept the batch, unless a later view inherits it. */
     private Batch withUnsignedSlice(Batch real) {
         var slices = new ArrayList<>(real.slices());
-        slices.add(gang.rogueApp().unsignedSlice(real.partition(), member -> !gang.isVictim(member)));
+        slices.add(gang.rogueApp()
+                .unsigned(real.partition(), member -> !gang.isVictim(member))
+                .slice());
         return Forger.withSlices(real, slices);
     }
 

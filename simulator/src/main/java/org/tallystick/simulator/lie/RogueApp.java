@@ -1,7 +1,9 @@
 package org.tallystick.simulator.lie;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.ledger.crypto.Digest;
@@ -37,12 +39,24 @@ public final class RogueApp {
 
     private final Stage stage;
     private final Founders.App app;
+    private final Map<Integer, RogueApp> cousins = new HashMap<>();
     private final List<TagKey> tagKeys = new ArrayList<>();
     private int instances;
 
     RogueApp(Stage stage) {
+        this(stage, 0, "rogue");
+    }
+
+    private RogueApp(Stage stage, int issuer, String name) {
         this.stage = stage;
-        app = stage.founders().app(0, "rogue");
+        app = stage.founders().app(issuer, name);
+    }
+
+    /** Aardvark's attack, by an app of {@code issuer}: a bad signature, under tags that are right only for some members. */
+    public void publishUnsigned(int issuer, int partition, int home, List<Integer> favoured) {
+        RogueApp cousin = cousins.computeIfAbsent(issuer, _ -> new RogueApp(stage, issuer, "cousin"));
+        cousin.send(home, cousin.unsigned(partition, favoured::contains));
+        stage.world().record(Lie.TAGS_FOR_SOME_ON_A_BAD_SIGNATURE, "rogue");
     }
 
     /** Sends a well-signed slice whose tags are right only for some members. */
@@ -59,11 +73,11 @@ public final class RogueApp {
         stage.world().record(Lie.TWO_SLICES_WITH_ONE_NUMBER, "rogue");
     }
 
-    /** For a lying leader: a slice that only the members with a good tag can accept. */
-    Slice unsignedSlice(int partition, IntPredicate hasGoodTag) {
+    /** For a lying member: a slice that only the members with a good tag can accept. */
+    Submission unsigned(int partition, IntPredicate hasGoodTag) {
         Submission submission = submission(instances++, partition, false, hasGoodTag);
-        stage.chronicle().add(submission);
-        return submission.slice();
+        stage.chronicle().addUnsigned(submission);
+        return submission;
     }
 
     private void send(int home, Submission submission) {

@@ -19,6 +19,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
@@ -155,6 +156,9 @@ final class NodeProcess implements ServingEffects {
     private void inspect(Machine from, PeerMessage message) {
         try {
             Inspected inspected = inspector.inspect(from.member(), message);
+            if (message instanceof Doubt doubt && inspected.isProofOfMalice()) {
+                stage.auditor().onSuspicion(machine.member(), doubt);
+            }
             if (!upkeep.take(message)) {
                 give(() -> replica.onPeerMessage(inspected));
             }

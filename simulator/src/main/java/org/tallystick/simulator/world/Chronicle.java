@@ -3,9 +3,11 @@ package org.tallystick.simulator.world;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ public final class Chronicle {
     private final Map<Digest, Batch> batches = new HashMap<>();
     private final Map<BundleId, Bundle> bundles = new HashMap<>();
     private final Map<Digest, Admission> admissions = new HashMap<>();
+    private final Set<Digest> unsigned = new HashSet<>();
     private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
     private final Map<Integer, List<Batch>> logs = new HashMap<>();
 
@@ -55,6 +58,16 @@ public final class Chronicle {
     /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */
     public boolean add(Submission submission) {
         return admissions.putIfAbsent(submission.slice().digest(), submission.admission()) == null;
+    }
+
+    /** Notes a slice that its publisher sent with a bad signature. */
+    public void addUnsigned(Submission submission) {
+        add(submission);
+        unsigned.add(submission.slice().digest());
+    }
+
+    public boolean isUnsigned(Digest slice) {
+        return unsigned.contains(slice);
     }
 
     /** Adds the range's batches that are above the log's end. */

@@ -15,6 +15,7 @@ public enum Milestone {
     LOCK_FETCHED,
     HISTORY_FETCHED,
     MESSAGE_REJECTED,
+    MALICE_PROVEN,
     RESTART,
     AMNESIA_FOUND,
     REJOINED,
