@@ -27,7 +27,13 @@ public enum Fault {
     /** Fires for each answer to a client or a peer that was changed, forged or left out. */
     TAMPER,
     /** Fires for each answer to a reader, or to a peer that is catching up, from which news was removed. */
-    STALE;
+    STALE,
+    /** Fires for each slice of a rogue app that was sent with a bad signature, under tags that only some members accept. */
+    PARTIAL_TAGS,
+    /** Fires for each relay or proposal that was sent to a peer without its tags. */
+    STRIP_TAGS,
+    /** Fires for each message of a flood of bad signatures that never pauses. */
+    FORGE;
 
     /** The fault that a workload's {@code do} names. */
     public static Fault named(String name) {
@@ -53,7 +59,7 @@ public enum Fault {
     public boolean isLie() {
         return switch (this) {
             case PAUSE, CRASH, WIPE, ISOLATE, SLOW_DISK -> false;
-            case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE -> true;
+            case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE -> true;
         };
     }
 }

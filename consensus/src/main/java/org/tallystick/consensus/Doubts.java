@@ -54,7 +54,7 @@ final class Doubts {
             boolean hadSlices = requests.dropUnsigned(partition, doubt.issuer());
             if (hadSlices && partition.mayPropose && partition.chain.lastBacked() != null) {
                 partition.mayPropose = false;
-                viewChanges.renew(partition);
+                viewChanges.renewAtOnce(partition);
             }
         }
     }

@@ -71,6 +71,13 @@ final class ViewChanges {
         plan(partition, partition.view() + context.seat.size());
     }
 
+    /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */
+    void renewAtOnce(Partition partition) {
+        if (!isComplaining(partition) && partition.timers.tryHurry(context.now, partition.view())) {
+            ask(partition, partition.view() + context.seat.size(), false);
+        }
+    }
+
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
     void plan(Partition partition, long view) {
         if (context.since(partition.timers.viewEnteredAt) >= 2 * periodMicros && !isComplaining(partition)) {
@@ -110,6 +117,9 @@ final class ViewChanges {
                 && peers.isFit(partition.leaderOf(view))
                 && (partition.leaderOf(view) == member || !partition.hasInheritedWork())) {
             plan(partition, view);
+            if (view == partition.view() + context.seat.size()) {
+                renewAtOnce(partition);
+            }
         }
         tally(partition);
     }

@@ -83,13 +83,15 @@ class TagsTest extends Story {
 
     @Test
     void aBadSignatureThatAllAcceptIsLoggedAndHoldsUpNoSubscriber() {
+        var reader = exchange.subscriberAt(SOUTH_PORT, releases);
         publishUnsigned(INSURER, EAST_BANK, EVERYONE.toArray(Integer[]::new));
         exchange.runUntil(() -> member(CUSTOMS).height(RELEASES) == 1);
 
         Publication release = publishAndWait("release");
 
         assertThat(release.receipt().offset()).isOne();
-        assertThat(readAt(SOUTH_PORT)).endsWith("release");
+        assertThat(exchange.reaches(() -> reader.unfinished().isEmpty(), SECOND))
+                .isTrue();
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 
@@ -39,7 +40,7 @@ public final class PeerLies {
             if (liar.switches().isOn(Fault.EQUIVOCATE)) {
                 equivocator.overhear(proposal);
             }
-            if (liar.switches().isOn(Fault.SPAM)) {
+            if (isFlooding()) {
                 spammer.overhear(proposal);
             }
         } else if (message instanceof Relay relay && liar.switches().isOn(Fault.CENSOR)) {
@@ -51,9 +52,14 @@ public final class PeerLies {
 
     /** Learns from a message that the node sends. */
     public void overhear(PeerMessage message) {
-        if (message instanceof Envelope || liar.switches().isOn(Fault.SPAM)) {
+        if (message instanceof Envelope || isFlooding()) {
             spammer.overhear(message);
         }
+    }
+
+    private boolean isFlooding() {
+        Switchboard switches = liar.switches();
+        return switches.isOn(Fault.SPAM) || switches.isOn(Fault.FORGE) || switches.isOn(Fault.PARTIAL_TAGS);
     }
 
     /** What {@code peer} is sent in place of the node's message; null for nothing. */
@@ -73,8 +79,30 @@ public final class PeerLies {
             when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
             case LockChain chain
             when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
+            case Proposal proposal when switches.isOn(Fault.STRIP_TAGS) -> withoutTags(proposal);
+            case Relay relay when switches.isOn(Fault.STRIP_TAGS) -> withoutTags(relay);
             default -> message;
         };
+    }
+
+    private Proposal withoutTags(Proposal proposal) {
+        liar.switches().fire(Fault.STRIP_TAGS, 1);
+        return new Proposal(proposal.entries().stream()
+                .map(entry -> new Proposal.Entry(
+                        entry.view(),
+                        entry.batch(),
+                        entry.admissions().stream().map(Admission::withoutTags).toList()))
+                .toList());
+    }
+
+    private Relay withoutTags(Relay relay) {
+        liar.switches().fire(Fault.STRIP_TAGS, 1);
+        return new Relay(
+                relay.submissions().stream()
+                        .map(real ->
+                                new Submission(real.slice(), real.admission().withoutTags()))
+                        .toList(),
+                relay.isLate());
     }
 
     /** A peer that believes this survey thinks that it has caught up. Only a survey counts: the rest answer nobody. */

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Succession;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -23,6 +24,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
@@ -37,6 +39,9 @@ import org.tallystick.ledger.proof.Leaf;
  */
 public final class Spammer {
     private static final int PARTITIONS_PER_MESSAGE = 64;
+    private static final int SLICES_PER_RELAY = 32;
+
+    public record Target(int partition, int leader) {}
 
     private final Liar liar;
     private final Forger forger;
@@ -106,6 +111,32 @@ public final class Spammer {
             messages.add(new HistoryReply(ThreadLocalRandom.current().nextLong(), List.of(range)));
         }
         return messages;
+    }
+
+    /** Forged slices in bulk, which cannot be told from what a misled honest peer relays, and a doubt about a good one. */
+    public List<PeerMessage> forgedSlices() {
+        Submission real = sample;
+        if (real == null) {
+            return List.of();
+        }
+        var forged = new ArrayList<Submission>();
+        for (int i = 0; i < SLICES_PER_RELAY; i++) {
+            byte[] record = new byte[16];
+            ThreadLocalRandom.current().nextBytes(record);
+            forged.add(new Submission(Chains.withRecords(real.slice(), List.of(record)), real.admission()));
+        }
+        return List.of(new Relay(forged), Doubt.of(real.slice(), real.admission()));
+    }
+
+    /** A partition that has had traffic, and its leader as last overheard. Null if there has been none. */
+    public @Nullable Target anyTarget() {
+        int partition = somePartitions(1).getFirst();
+        Long view = views.get(partition);
+        return view == null || partition == Catalog.GOVERNANCE_PARTITION
+                ? null
+                : new Target(
+                        partition,
+                        Succession.leader(partition, view, liar.seat().size()));
     }
 
     /** Its own signature, but made for another seat: only the full check shows it to be wrong. */

@@ -44,6 +44,7 @@ public final class FaultyNodeMain {
         try {
             return new FaultyWiring(
                     new Liar(config.seat(), keys, new Switchboard(switchboardFile(folder, member))),
+                    folder.authority(member),
                     new UnsyncedWrites(unsyncedWritesFile(folder, member)),
                     new Distances(member, rttMillis));
         } catch (IOException e) {

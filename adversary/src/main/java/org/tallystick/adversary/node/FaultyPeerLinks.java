@@ -67,6 +67,7 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.DRAG)
                 && !switches.isOn(Fault.EQUIVOCATE)
                 && !switches.isOn(Fault.TAMPER)
+                && !switches.isOn(Fault.STRIP_TAGS)
                 && peers.stream().allMatch(peer -> lines[peer][lane.ordinal()].isEmpty());
     }
 
@@ -83,7 +84,7 @@ final class FaultyPeerLinks implements PeerSender {
         action.run();
     }
 
-    private void carry(int peer, PeerMessage message) {
+    void carry(int peer, PeerMessage message) {
         long delayNanos = distances.oneWayNanos(peer);
         long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
         if (dragMillis > 0) {

@@ -11,6 +11,7 @@ import org.tallystick.adversary.lies.Spammer;
 import org.tallystick.adversary.machine.FaultyDisk;
 import org.tallystick.adversary.machine.UnsyncedWrites;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -25,13 +26,15 @@ final class FaultyWiring implements Wiring {
     private final Liar liar;
     private final UnsyncedWrites unsynced;
     private final Distances distances;
+    private final SigningKey authority;
     private final Spammer spammer;
     private final PeerLies lies;
     private final ScheduledExecutorService clientTimer = timer("client-delay");
     /** A connection's two directions are wired by two calls. The first leaves its filter here for the second. */
     private final Map<Consumer<ToClient>, FaultyClientLink> halfWired = new ConcurrentHashMap<>();
 
-    FaultyWiring(Liar liar, UnsyncedWrites unsynced, Distances distances) {
+    FaultyWiring(Liar liar, SigningKey authority, UnsyncedWrites unsynced, Distances distances) {
+        this.authority = authority;
         this.liar = liar;
         this.unsynced = unsynced;
         this.distances = distances;
@@ -54,6 +57,7 @@ final class FaultyWiring implements Wiring {
         var links = new FaultyPeerLinks(network, liar, lies, distances);
         Thread.ofPlatform().daemon().name("spam").start(new Flood(liar.switches(), spammer, links, ((OutboundPeers)
                 network)::hangUp));
+        Thread.ofPlatform().daemon().name("rogue-apps").start(new RogueApps(liar, authority, spammer, links));
         return links;
     }
 

@@ -65,7 +65,8 @@ public final class Judgement {
         return switch (fault.action()) {
             case PAUSE, CRASH, WIPE -> Fault.Effect.DOWN;
             case ISOLATE -> Fault.Effect.ISOLATED;
-            case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE -> Fault.Effect.MISBEHAVING;
+            case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE ->
+                Fault.Effect.MISBEHAVING;
         };
     }
 
