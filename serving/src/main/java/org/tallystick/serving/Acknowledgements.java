@@ -56,6 +56,7 @@ final class Acknowledgements {
                     var reply = new Reply(ToClient.Logged.of(announcement.range(), batch, slice));
                     for (Session session : waiting) {
                         session.send(reply);
+                        session.publishing.intake.onCertified(slices.get(slice).header());
                     }
                     counters.slicesAcknowledged.increment();
                 }

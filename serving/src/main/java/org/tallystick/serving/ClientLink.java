@@ -11,5 +11,8 @@ public interface ClientLink {
     /** False while much is queued. Call {@link Session#onWritable} when it turns true again. */
     boolean isWritable();
 
+    /** While it is paused, requests should stay in the socket, which holds the client back. It never calls back. */
+    void setPaused(boolean pauses);
+
     void close(String reason);
 }

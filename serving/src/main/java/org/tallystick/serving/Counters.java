@@ -8,6 +8,7 @@ final class Counters {
     final LongAdder connections = new LongAdder();
     final LongAdder subscriptions = new LongAdder();
     final LongAdder slicesTaken = new LongAdder();
+    final LongAdder slicesHeld = new LongAdder();
     final LongAdder slicesRefused = new LongAdder();
     final LongAdder slicesAcknowledged = new LongAdder();
     final LongAdder resendsAnswered = new LongAdder();
@@ -20,6 +21,7 @@ final class Counters {
         counters.put("clients.connections", connections.sum());
         counters.put("clients.subscriptions", subscriptions.sum());
         counters.put("clients.slices-taken", slicesTaken.sum());
+        counters.put("clients.slices-held", slicesHeld.sum());
         counters.put("clients.slices-refused", slicesRefused.sum());
         counters.put("clients.slices-acknowledged", slicesAcknowledged.sum());
         counters.put("clients.resends-answered", resendsAnswered.sum());

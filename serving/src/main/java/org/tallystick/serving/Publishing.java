@@ -18,6 +18,7 @@ import org.tallystick.ledger.wire.ToClient;
 final class Publishing {
     static final int MAX_PUBLISHERS = 1024;
 
+    final Intake intake;
     private final Session session;
     private final Shard shard;
     private final AppId app;
@@ -27,9 +28,11 @@ final class Publishing {
         this.session = session;
         this.shard = session.shard;
         this.app = app;
+        this.intake = new Intake(session, shard.doors[app.member()]);
     }
 
     void publish(List<Submission> submissions) {
+        shard.readClock();
         Refusal refusal = null;
         for (Submission submission : submissions) {
             // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.
@@ -66,11 +69,7 @@ final class Publishing {
         if (slice == null) {
             return Refusal.NOT_AUTHENTIC;
         }
-        if (!shard.host.submit(slice)) {
-            return Refusal.BUSY;
-        }
-        shard.counters.slicesTaken.increment();
-        return null;
+        return intake.offer(slice) ? null : Refusal.BUSY;
     }
 
     /**
@@ -78,6 +77,7 @@ final class Publishing {
      * latest slice follows, to prove how far the log has come and which session owns it.
      */
     void onPassed(SliceHeader slice) {
+        intake.onDeclined(slice);
         session.reads.lookUp(
                 slice.partition(),
                 (log, _) -> log.whatPassed(slice),
@@ -93,6 +93,7 @@ final class Publishing {
     }
 
     void onRefused(SliceHeader slice, Refusal reason) {
+        intake.onDeclined(slice);
         refuse(slice, reason);
         if (reason == Refusal.SEQUENCE_GAP) {
             session.reads.lookUp(
@@ -103,12 +104,13 @@ final class Publishing {
         }
     }
 
-    private void refuse(SliceHeader slice, Refusal reason) {
+    void refuse(SliceHeader slice, Refusal reason) {
         shard.counters.slicesRefused.increment();
         session.send(ToClient.Refused.of(slice, reason));
     }
 
     void close() {
+        intake.dropWaiting();
         publishers.forEach(publisher -> shard.acknowledgements.remove(publisher, session));
         publishers.clear();
     }

@@ -72,8 +72,8 @@ public final class Serving {
         }
         var counters = new Counters();
         for (ShardThread thread : threads) {
-            mailboxes.add(
-                    new Mailbox(new Shard(inspector, history, host, thread, counters, heights.copy(), threads.size())));
+            mailboxes.add(new Mailbox(
+                    new Shard(seat, inspector, history, host, thread, counters, heights.copy(), threads.size())));
         }
     }
 

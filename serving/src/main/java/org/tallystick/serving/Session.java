@@ -133,6 +133,10 @@ public final class Session {
         settleLater();
     }
 
+    void setPaused(boolean pauses) {
+        link.setPaused(pauses);
+    }
+
     boolean isWritable() {
         return !isClosed && !isOverrun && link.isWritable();
     }

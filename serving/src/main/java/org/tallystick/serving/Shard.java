@@ -1,10 +1,12 @@
 package org.tallystick.serving;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
@@ -34,6 +36,9 @@ public final class Shard {
     final Unread unread;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
+    /** By the member that issued the app. */
+    final Door[] doors;
+
     final WritePace writePace = new WritePace(this);
     Heights heights;
     /** As of the last {@link #readClock}. */
@@ -49,6 +54,7 @@ public final class Shard {
     private boolean isSettling;
 
     Shard(
+            Seat seat,
             Inspector inspector,
             History history,
             ServingHost host,
@@ -64,6 +70,8 @@ public final class Shard {
         this.feeds = new Feeds(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new Unread(shardCount);
         this.acknowledgements = new Acknowledgements(counters);
+        this.doors = new Door[seat.size()];
+        Arrays.setAll(doors, member -> new Door(this, shardCount, member != seat.member()));
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
@@ -96,6 +104,9 @@ public final class Shard {
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
+        for (Door door : doors) {
+            door.admit();
+        }
         writePace.writeWhatIsDue();
         settle();
     }
@@ -126,6 +137,9 @@ public final class Shard {
         var reply = new Reply(new ToClient.StandingIs(changed));
         for (Session session : sessions) {
             session.send(reply);
+            if (changed != Standing.CURRENT) {
+                session.publishing.intake.refuseWaiting();
+            }
         }
     }
 

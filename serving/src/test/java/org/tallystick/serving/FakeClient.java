@@ -23,6 +23,8 @@ final class FakeClient implements ClientLink {
     private boolean isAboutToStall;
 
     int writes;
+    /** The node has stopped reading this client. */
+    boolean isPaused;
 
     @Nullable
     String closedBecause;
@@ -111,6 +113,11 @@ final class FakeClient implements ClientLink {
     @Override
     public boolean isWritable() {
         return isReading;
+    }
+
+    @Override
+    public void setPaused(boolean pauses) {
+        isPaused = pauses;
     }
 
     @Override

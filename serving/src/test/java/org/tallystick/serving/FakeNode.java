@@ -71,6 +71,9 @@ final class FakeNode implements ServingHost, ShardThread {
     final List<Integer> damageReports = new ArrayList<>();
     final App customs;
     final App bank;
+    /** Another member's app. */
+    final App guest;
+
     Serving serving;
     boolean isReplicaFull;
     /** Batches are certified elsewhere, and this replica will jump over them. */
@@ -99,17 +102,21 @@ final class FakeNode implements ServingHost, ShardThread {
         }
         seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
         inspector = new Inspector(seat, AgreementSecret.generate(random), new SignatureCache(16), () -> 0);
-        customs = issue(seat.roster(), authorities.getFirst(), "customs", random);
-        bank = issue(seat.roster(), authorities.getFirst(), "bank", random);
+        customs = issue(seat.roster(), authorities, 0, "customs", random);
+        bank = issue(seat.roster(), authorities, 0, "bank", random);
+        guest = issue(seat.roster(), authorities, 1, "guest", random);
         serving = new Serving(seat, RecoveredState.EMPTY, inspector, history, this, List.of(this));
         serving.standingChanged(Standing.CURRENT);
         createTopic("cargo", 8);
         syncAndRun();
     }
 
-    private static App issue(Roster roster, SigningKey authority, String name, Random random) {
+    private static App issue(Roster roster, List<SigningKey> authorities, int member, String name, Random random) {
         var keys = PrivateKeys.generate(random);
-        return new App(keys, Credential.issue(roster.exchange(), authority, new AppId(0, name, keys.publicKeys())));
+        return new App(
+                keys,
+                Credential.issue(
+                        roster.exchange(), authorities.get(member), new AppId(member, name, keys.publicKeys())));
     }
 
     /** Starts again from what is synced, which must be everything. */

@@ -96,6 +96,11 @@ final class ClientConnection implements ConnectionHandler {
         }
 
         @Override
+        public void setPaused(boolean pauses) {
+            connection.setReading(!pauses);
+        }
+
+        @Override
         public void close(String reason) {
             port.dropped.record("Dropped app " + app.name(), new TransportException(Reason.OVERLOADED, reason));
             connection.close();

@@ -168,6 +168,10 @@ public final class ClientConnection implements Connection {
             return bytesInFlight < WINDOW_BYTES;
         }
 
+        /** Requests go on arriving, as they may from a real socket for a while. */
+        @Override
+        public void setPaused(boolean pauses) {}
+
         @Override
         public void close(String reason) {
             hangUp(reason);

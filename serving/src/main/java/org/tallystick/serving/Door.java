@@ -1,0 +1,136 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * Admission control. What the exchange cannot certify promptly waits here, where it delays only its sender, and
+ * not in the queues of leaders, links and disks, where it would delay everyone and get leaders deposed.
+ *
+ * <p>There are two ways in. Each connection may have a little in the ordinary window, which closes only when the exchange
+ * is overloaded by such traffic alone. The rest goes through the bulk window, which closes as soon as a queue forms. So a
+ * flood gets the capacity that is left, and ordinary traffic hardly waits behind it.
+ *
+ * <p>A member can invent any number of apps and jam a door with slices that can never be logged. So a shard has a door for
+ * each member's apps, and a liar jams only its own (P6).
+ */
+final class Door {
+    /** What one connection may have in the ordinary window. */
+    static final int ORDINARY_SHARE_BYTES = 128 * Limits.KIB;
+
+    static final int ORDINARY_FLOOR_BYTES_PER_NODE = 2 * Limits.MIB;
+    static final int BULK_FLOOR_BYTES_PER_NODE = 512 * Limits.KIB;
+    static final long ORDINARY_SLACK_MICROS = 120_000;
+    static final long BULK_SLACK_MICROS = 20_000;
+
+    /** From half of this on, a connection that has anything waiting is not read. Beyond all of it, slices are refused. */
+    static final long MAX_WAITING_BYTES_PER_NODE = 96L * Limits.MIB;
+
+    /** Other members' apps come only when their own node fails them, and spread over all the rest. */
+    static final int GUEST_DIVISOR = 4;
+
+    private static final long TICK_MICROS = 50_000;
+
+    final Window ordinary;
+    final Window bulk;
+    long waitingBytes;
+
+    private final Shard shard;
+    private final long maxWaitingBytes;
+    private final UsualDelay usualDelay = new UsualDelay();
+    /** Connections whose next slice is within their share. They take turns. */
+    private final ArrayDeque<Intake> ordinaryQueue = new ArrayDeque<>();
+    /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */
+    private final List<Intake> bulkQueue = new ArrayList<>();
+
+    private boolean isTickSet;
+
+    Door(Shard shard, int shardCount, boolean isForGuests) {
+        this.shard = shard;
+        int parts = shardCount * (isForGuests ? GUEST_DIVISOR : 1);
+        ordinary = new Window(ORDINARY_FLOOR_BYTES_PER_NODE / parts, ORDINARY_SLACK_MICROS, usualDelay);
+        bulk = new Window(BULK_FLOOR_BYTES_PER_NODE / parts, BULK_SLACK_MICROS, usualDelay);
+        maxWaitingBytes = MAX_WAITING_BYTES_PER_NODE / parts;
+    }
+
+    boolean isCrowded() {
+        return waitingBytes > maxWaitingBytes / 2;
+    }
+
+    boolean isFull() {
+        return waitingBytes > maxWaitingBytes;
+    }
+
+    /** Whether a slice may go straight in, which it may not ahead of others that wait for the same window. */
+    boolean isOpen(boolean isOrdinary) {
+        return isOrdinary ? ordinaryQueue.isEmpty() && ordinary.hasRoom() : bulkQueue.isEmpty() && bulk.hasRoom();
+    }
+
+    void enqueue(Intake intake) {
+        if (intake.isNextOrdinary()) {
+            ordinaryQueue.add(intake);
+        } else {
+            bulkQueue.add(intake);
+        }
+        setTick();
+    }
+
+    void leave(Intake intake) {
+        if (!bulkQueue.remove(intake)) {
+            ordinaryQueue.remove(intake);
+        }
+    }
+
+    void onCertified(Window.Ticket ticket) {
+        usualDelay.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
+        ticket.window.onCertified(ticket);
+    }
+
+    /** Call whenever room may have come free. */
+    void admit() {
+        ordinary.advanceTo(shard.nowMicros);
+        bulk.advanceTo(shard.nowMicros);
+        for (int i = bulkQueue.size() - 1; i >= 0; i--) {
+            if (bulkQueue.get(i).isNextOrdinary()) {
+                ordinaryQueue.add(bulkQueue.remove(i));
+            }
+        }
+        while (true) {
+            if (!ordinaryQueue.isEmpty() && ordinary.hasRoom()) {
+                ordinaryQueue.remove().admitNext(ordinary);
+            } else if (!bulkQueue.isEmpty() && bulk.hasRoom()) {
+                bulkQueue.remove(indexOfLeastServed()).admitNext(bulk);
+            } else {
+                return;
+            }
+        }
+    }
+
+    private int indexOfLeastServed() {
+        int least = 0;
+        for (int i = 1; i < bulkQueue.size(); i++) {
+            if (bulkQueue.get(i).bulkBytes < bulkQueue.get(least).bulkBytes) {
+                least = i;
+            }
+        }
+        return least;
+    }
+
+    /** If nothing at all is certified, only time frees room. */
+    private void setTick() {
+        if (!isTickSet && waitingBytes > 0) {
+            isTickSet = true;
+            shard.thread.schedule(TICK_MICROS, this::onTick);
+        }
+    }
+
+    private void onTick() {
+        shard.readClock();
+        admit();
+        isTickSet = false;
+        setTick();
+        shard.settle();
+    }
+}

@@ -1,0 +1,156 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.wire.Refusal;
+
+/** One connection's slices at the {@link Door}: those that wait, in order, and the tickets of those that have gone in. */
+final class Intake {
+    /** Beyond this the connection is not read. It is more than one publisher sends unanswered, so pings still pass. */
+    static final int MAX_WAITING_BYTES = 6 * Limits.MIB;
+
+    /** A slice costs the exchange work that does not depend on its size. */
+    private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
+
+    long bulkBytes;
+
+    private final Session session;
+    private final Shard shard;
+    private final Door door;
+    private final ArrayDeque<Authentic> waiting = new ArrayDeque<>(0);
+    private final List<Window.Ticket> tickets = new ArrayList<>(2);
+    private long ordinaryBytes;
+    private long waitingBytes;
+    private boolean isPaused;
+
+    Intake(Session session, Door door) {
+        this.session = session;
+        this.shard = session.shard;
+        this.door = door;
+    }
+
+    /** False if there is no room for it even to wait. */
+    boolean offer(Authentic slice) {
+        int costBytes = costOf(slice);
+        boolean isOrdinary = isWithinShare(costBytes);
+        if (waiting.isEmpty() && door.isOpen(isOrdinary)) {
+            return submit(slice, costBytes, isOrdinary ? door.ordinary : door.bulk);
+        }
+        if (door.isFull()) {
+            return false;
+        }
+        waiting.add(slice);
+        countWaiting(costBytes);
+        shard.counters.slicesHeld.increment();
+        if (waiting.size() == 1) {
+            door.enqueue(this);
+        }
+        return true;
+    }
+
+    boolean isNextOrdinary() {
+        return isWithinShare(costOf(waiting.element()));
+    }
+
+    /** It has left the door's queue, and joins it again if more is waiting. */
+    void admitNext(Window window) {
+        Authentic slice = waiting.remove();
+        int costBytes = costOf(slice);
+        countWaiting(-costBytes);
+        if (!submit(slice, costBytes, window)) {
+            session.publishing.refuse(slice.submission().header(), Refusal.BUSY);
+        }
+        if (!waiting.isEmpty()) {
+            door.enqueue(this);
+        }
+    }
+
+    private boolean submit(Authentic slice, int costBytes, Window window) {
+        if (!shard.host.submit(slice)) {
+            return false;
+        }
+        shard.counters.slicesTaken.increment();
+        Window.Ticket ticket = window.issue(this, slice.submission().header(), costBytes, shard.nowMicros);
+        tickets.add(ticket);
+        countInWindow(ticket, costBytes);
+        return true;
+    }
+
+    void onCertified(SliceHeader slice) {
+        Window.Ticket ticket = ticketOf(slice);
+        if (ticket != null) {
+            door.onCertified(ticket);
+        }
+    }
+
+    /** The replica will not get the slice logged. */
+    void onDeclined(SliceHeader slice) {
+        Window.Ticket ticket = ticketOf(slice);
+        if (ticket != null) {
+            ticket.window.release(ticket);
+        }
+    }
+
+    void onReturned(Window.Ticket ticket) {
+        tickets.remove(ticket);
+        countInWindow(ticket, -ticket.costBytes);
+    }
+
+    /** P5: a node without a quorum takes no publishes. */
+    void refuseWaiting() {
+        waiting.forEach(slice -> session.publishing.refuse(slice.submission().header(), Refusal.UNAVAILABLE));
+        dropWaiting();
+    }
+
+    /** Its tickets stay in their windows, or a client could make room for itself by connecting again. */
+    void dropWaiting() {
+        if (!waiting.isEmpty()) {
+            door.leave(this);
+            waiting.clear();
+            countWaiting(-waitingBytes);
+        }
+    }
+
+    private Window.@Nullable Ticket ticketOf(SliceHeader slice) {
+        for (int i = 0; i < tickets.size(); i++) {
+            SliceHeader header = tickets.get(i).header;
+            if (header.partition() == slice.partition()
+                    && header.firstSequence() == slice.firstSequence()
+                    && header.publisher().equals(slice.publisher())) {
+                return tickets.get(i);
+            }
+        }
+        return null;
+    }
+
+    private void countInWindow(Window.Ticket ticket, int bytes) {
+        if (ticket.window.equals(door.ordinary)) {
+            ordinaryBytes += bytes;
+        } else {
+            bulkBytes += bytes;
+        }
+    }
+
+    private void countWaiting(long bytes) {
+        waitingBytes += bytes;
+        door.waitingBytes += bytes;
+        boolean shouldPause = waitingBytes > (door.isCrowded() ? 0 : MAX_WAITING_BYTES);
+        if (shouldPause != isPaused) {
+            isPaused = shouldPause;
+            session.setPaused(shouldPause);
+        }
+    }
+
+    private boolean isWithinShare(int costBytes) {
+        return ordinaryBytes + costBytes <= Door.ORDINARY_SHARE_BYTES;
+    }
+
+    private static int costOf(Authentic slice) {
+        return slice.submission().sizeBytes() + SLICE_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,101 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+import org.tallystick.ledger.log.SliceHeader;
+
+/**
+ * Bounds the slices that are past the door and not yet certified. Its size is what the exchange has lately certified in
+ * one target delay, plus a floor. So it grows while slices take less than the target, and shrinks when they take more.
+ *
+ * <p>A slice that waits for a frozen leader, or for a sequence number that never comes, says nothing about the queue that
+ * all others share. It is written off once a much later one has overtaken it, and then neither fills nor widens the window.
+ */
+final class Window {
+    /** One slice's place in a window. */
+    static final class Ticket {
+        final Window window;
+        final Intake intake;
+        final SliceHeader header;
+        final int costBytes;
+        final long issuedAtMicros;
+        boolean isReturned;
+
+        private Ticket(Window window, Intake intake, SliceHeader header, int costBytes, long issuedAtMicros) {
+            this.window = window;
+            this.intake = intake;
+            this.header = header;
+            this.costBytes = costBytes;
+            this.issuedAtMicros = issuedAtMicros;
+        }
+    }
+
+    /** How long past its target a slice counts if nothing overtakes it. */
+    static final long WRITE_OFF_MICROS = 1_000_000;
+
+    /** The rate is a mean over at least this long, so that one pause does not close the window. */
+    private static final long MIN_MEMORY_MICROS = 250_000;
+
+    private final long floorBytes;
+    private final long slackMicros;
+    private final UsualDelay usualDelay;
+    private final ArrayDeque<Ticket> oldestFirst = new ArrayDeque<>();
+    private long usedBytes;
+    private double bytesPerMicro;
+    private long ratedAtMicros;
+    private long newestCertifiedMicros = Long.MIN_VALUE;
+
+    Window(long floorBytes, long slackMicros, UsualDelay usualDelay) {
+        this.floorBytes = floorBytes;
+        this.slackMicros = slackMicros;
+        this.usualDelay = usualDelay;
+    }
+
+    /** The slice that is let in next may overfill it. */
+    boolean hasRoom() {
+        return usedBytes < floorBytes + bytesPerMicro * targetMicros();
+    }
+
+    Ticket issue(Intake intake, SliceHeader header, int costBytes, long nowMicros) {
+        var ticket = new Ticket(this, intake, header, costBytes, nowMicros);
+        oldestFirst.add(ticket);
+        usedBytes += costBytes;
+        return ticket;
+    }
+
+    void onCertified(Ticket ticket) {
+        bytesPerMicro += (double) ticket.costBytes / memoryMicros();
+        newestCertifiedMicros = Math.max(newestCertifiedMicros, ticket.issuedAtMicros);
+        release(ticket);
+    }
+
+    void release(Ticket ticket) {
+        ticket.isReturned = true;
+        usedBytes -= ticket.costBytes;
+        ticket.intake.onReturned(ticket);
+    }
+
+    /** Lets the rate fade, and writes off what is stuck. */
+    void advanceTo(long nowMicros) {
+        bytesPerMicro /= 1 + (double) (nowMicros - ratedAtMicros) / memoryMicros();
+        ratedAtMicros = nowMicros;
+        long targetMicros = targetMicros();
+        for (Ticket oldest; (oldest = oldestFirst.peek()) != null; oldestFirst.remove()) {
+            if (!oldest.isReturned) {
+                boolean isOvertaken = newestCertifiedMicros > oldest.issuedAtMicros + targetMicros / 2;
+                if (!isOvertaken && nowMicros - oldest.issuedAtMicros < targetMicros + WRITE_OFF_MICROS) {
+                    return;
+                }
+                release(oldest);
+            }
+        }
+    }
+
+    /** Twice the usual, because some leaders are further away than others. */
+    private long targetMicros() {
+        return 2 * usualDelay.micros() + slackMicros;
+    }
+
+    private long memoryMicros() {
+        return Math.max(MIN_MEMORY_MICROS, targetMicros());
+    }
+}
