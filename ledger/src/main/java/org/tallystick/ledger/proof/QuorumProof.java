@@ -12,6 +12,11 @@ public record QuorumProof(Phase phase, Leaf leaf, MerklePath path, Votes votes) 
         this(phase, leaf, path, Votes.of(votes));
     }
 
+    /** The exact length of its byte form. */
+    public int sizeBytes() {
+        return 1 + Leaf.BYTES + path.sizeBytes() + votes.sizeBytes();
+    }
+
     public static QuorumProof read(ByteReader in) {
         return new QuorumProof(in.oneOf(Phase.values()), Leaf.read(in), MerklePath.read(in), Votes.read(in));
     }
