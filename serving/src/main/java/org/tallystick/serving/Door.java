@@ -21,9 +21,9 @@ final class Door {
     static final int ORDINARY_SHARE_BYTES = 128 * Limits.KIB;
 
     static final int ORDINARY_FLOOR_BYTES_PER_NODE = 2 * Limits.MIB;
-    static final int BULK_FLOOR_BYTES_PER_NODE = 512 * Limits.KIB;
+    static final int BULK_FLOOR_BYTES_PER_NODE = 256 * Limits.KIB;
     static final long ORDINARY_SLACK_MICROS = 120_000;
-    static final long BULK_SLACK_MICROS = 20_000;
+    static final long BULK_SLACK_MICROS = 10_000;
 
     /** From half of this on, a connection that has anything waiting is not read. Beyond all of it, slices are refused. */
     static final long MAX_WAITING_BYTES_PER_NODE = 96L * Limits.MIB;

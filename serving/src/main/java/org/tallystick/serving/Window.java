@@ -90,9 +90,9 @@ final class Window {
         }
     }
 
-    /** Twice the usual, because some leaders are further away than others. */
+    /** Well above the usual, because some leaders are further away, and so that a window can grow. */
     private long targetMicros() {
-        return 2 * usualDelay.micros() + slackMicros;
+        return usualDelay.micros() * 3 / 2 + slackMicros;
     }
 
     private long memoryMicros() {

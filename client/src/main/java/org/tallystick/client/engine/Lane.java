@@ -30,8 +30,8 @@ import org.tallystick.ledger.wire.ToClient;
  * slice of this session is in the log, no earlier session's can follow: the numbers are this process's, and it pipelines.
  */
 final class Lane extends Line.Item<Lane> {
-    /** Small enough that one publisher's slice does not fill a batch. A larger record gets a slice of its own. */
-    private static final int SLICE_BYTES = 256 * Limits.KIB;
+    /** Small, because a node admits whole slices and others wait behind them. A larger record gets a slice of its own. */
+    private static final int SLICE_BYTES = 64 * Limits.KIB;
 
     final int partition;
     final Deque<Pending> queue = new ArrayDeque<>(1);
