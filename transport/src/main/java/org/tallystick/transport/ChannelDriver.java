@@ -7,7 +7,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -15,12 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.TransportException.Reason;
 
 /** Takes one connection through its life: handshake, greeting, frames, close. Runs on the connection's loop. */
@@ -38,10 +35,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private final SSLEngine engine;
     private final FrameWriter writer;
     private final RecordReader records;
-    private final Runnable afterHandshake;
-    private final Roster roster;
-    private final Greeting greeting;
-    private final FrameBudgets budgets;
+    private final Opening opening;
 
     /** What had arrived when the connection was held back. Null unless it is. */
     private @Nullable ArrayDeque<ByteBuffer> unread;
@@ -50,26 +44,16 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
 
     private long sliceLeftNanos = TIME_SLICE_NANOS;
-    private boolean hasGreeted;
-    private @Nullable Peer peer;
+    private boolean hasBegunHandshake;
+    private boolean awaitsTurn;
     private @Nullable Future<?> deadline;
 
-    /** @param afterHandshake runs when the handshake has succeeded, and when the connection has closed */
-    ChannelDriver(
-            Connection connection,
-            SSLEngine engine,
-            Runnable afterHandshake,
-            Roster roster,
-            Greeting greeting,
-            FrameBudgets budgets) {
+    ChannelDriver(Connection connection, SSLEngine engine, Opening opening) {
         this.connection = connection;
         this.engine = engine;
-        this.afterHandshake = afterHandshake;
+        this.opening = opening;
         writer = new FrameWriter(connection, engine);
         records = new RecordReader(engine, writer);
-        this.roster = roster;
-        this.greeting = greeting;
-        this.budgets = budgets;
     }
 
     /** Called on the loop, before the channel is active. */
@@ -88,7 +72,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     public void channelActive(ChannelHandlerContext context) throws SSLException {
         if (engine.getUseClientMode()) {
             engine.beginHandshake();
-            records.continueHandshake(connection.loop().workbench());
+            records.continueHandshake(Workbench.current());
         }
     }
 
@@ -102,30 +86,47 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         if (count >= BULK_BYTES) {
             connection.loop().stayAwake();
         }
-        ByteBuffer plain = records.open(connection.loop().workbench(), count);
-        if (peer == null && !records.isShakingHands()) {
-            identify();
+        if (!records.isShakingHands() || engine.getUseClientMode()) {
+            receive(count);
+            return;
         }
-        if (unread != null || !deliver(plain)) {
-            holdBack(plain);
-        }
-        if (records.hasEnded()) {
-            connection.channel.close();
+        HandshakeTurns turns = connection.loop().handshakes;
+        if (turns.hasTimeNow()) {
+            turns.run(() -> stepHandshake(count));
+        } else {
+            records.putOff(Workbench.current(), count);
+            if (!awaitsTurn) {
+                awaitsTurn = true;
+                turns.await(connection.origin(), hasBegunHandshake, () -> stepHandshake(0));
+            }
         }
     }
 
-    private void identify() {
-        afterHandshake.run();
+    private void stepHandshake(int count) {
+        awaitsTurn = false;
+        hasBegunHandshake = true;
+        if (connection.closeCause() == null && connection.channel.isActive()) {
+            receive(count);
+        }
+    }
+
+    private void receive(int count) {
         try {
-            var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
-            Peer verified = TlsKey.verify(certificate, roster);
-            greeting.onIdentified(connection, verified);
-            peer = verified;
-            decoder = new FrameDecoder(budgets.of(verified));
-        } catch (SSLPeerUnverifiedException e) {
-            refuse(new TransportException(Reason.UNKNOWN_KEY, "no certificate was presented", e));
+            boolean wasShakingHands = records.isShakingHands();
+            ByteBuffer plain = records.open(Workbench.current(), count);
+            if (wasShakingHands && !records.isShakingHands()) {
+                decoder = opening.identify(connection, engine);
+            }
+            if (unread != null || !deliver(plain)) {
+                holdBack(plain);
+            }
+            if (records.hasEnded()) {
+                connection.channel.close();
+            }
         } catch (TransportException e) {
             refuse(e);
+        } catch (SSLException | RuntimeException e) {
+            failOn(e);
         }
     }
 
@@ -219,11 +220,8 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 }
                 sliceLeftNanos -= System.nanoTime() - start;
             }
-        } else if (peer != null && !hasGreeted) {
-            hasGreeted = true;
-            greeting.onFirstFrame(connection, peer, payload);
         } else {
-            throw new TransportException(Reason.MALFORMED, "a frame came before the greeting was over");
+            opening.onFrame(connection, payload);
         }
         return mayDeliver();
     }
@@ -250,7 +248,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise closed) {
         if (context.channel().isActive() && !writer.isBlocked()) {
-            writer.sayGoodbye(connection.loop().workbench());
+            writer.sayGoodbye(Workbench.current());
         }
         writer.abandon();
         context.close(closed);
@@ -271,7 +269,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     private void refuse(TransportException cause) {
         if (connection.handler() == null) {
-            greeting.onRefusing(connection, cause);
+            opening.greeting.onRefusing(connection, cause);
         }
         connection.fail(cause);
     }
@@ -293,7 +291,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         cancelDeadline();
         unread = null;
         writer.abandon();
-        afterHandshake.run();
+        opening.onClosed();
         ReferenceCountUtil.release(engine);
         connection.fail(new TransportException(
                 Reason.UNREACHABLE,
@@ -302,7 +300,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         TransportException cause = Objects.requireNonNull(connection.closeCause());
         ConnectionHandler handler = connection.handler();
         if (handler == null) {
-            greeting.onFailed(connection, cause);
+            opening.greeting.onFailed(connection, cause);
         } else {
             handler.onClose(connection, cause);
         }

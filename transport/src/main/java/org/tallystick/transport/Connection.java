@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Function;
@@ -48,6 +49,10 @@ public final class Connection {
 
     public String remoteAddress() {
         return String.valueOf(channel.remoteAddress());
+    }
+
+    Origin origin() {
+        return Origin.of((InetSocketAddress) channel.remoteAddress());
     }
 
     public boolean isOpen() {

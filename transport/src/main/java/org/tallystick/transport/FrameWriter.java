@@ -186,7 +186,7 @@ final class FrameWriter {
     private void writeBacklog() {
         ArrayDeque<Frame> waiting = backlog;
         if (waiting != null) {
-            Workbench bench = connection.loop().workbench();
+            Workbench bench = Workbench.current();
             while (!waiting.isEmpty() && take(waiting.element(), bench)) {
                 waiting.remove();
             }

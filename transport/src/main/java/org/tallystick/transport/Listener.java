@@ -2,7 +2,6 @@ package org.tallystick.transport;
 
 import io.netty.channel.Channel;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +9,14 @@ import org.tallystick.transport.TransportException.Reason;
 
 /**
  * A listening port. It holds a bounded number of sockets, so the process never runs out of files. Anyone can open a
- * socket, so those that have not proved who they are make way for newer ones, oldest first.
+ * socket, so those that have not proved who they are make way for newer ones: the oldest of the origin with the most.
  */
 public final class Listener implements AutoCloseable {
     /** Sockets beyond the limit, kept just long enough to tell their owners why they are refused. */
     public static final int SPARE_SOCKETS = 128;
 
     private final int maxConnections;
-    private final Set<Connection> greeting = new LinkedHashSet<>();
+    private final Strangers<Connection> greeting = new Strangers<>();
     private final Set<Connection> open = new HashSet<>();
     private @Nullable Channel channel;
 
@@ -39,7 +38,7 @@ public final class Listener implements AutoCloseable {
         if (channel != null && channel.isOpen()) {
             channel.close();
         }
-        greeting.forEach(Connection::close);
+        greeting.all().forEach(Connection::close);
         open.forEach(Connection::close);
     }
 
@@ -48,14 +47,13 @@ public final class Listener implements AutoCloseable {
     }
 
     synchronized void arrive(Connection connection) {
-        if (greeting.size() + open.size() >= maxConnections + SPARE_SOCKETS) {
-            Connection oldest = greeting.iterator().next();
-            greeting.remove(oldest);
+        if (greeting.all().size() + open.size() >= maxConnections + SPARE_SOCKETS) {
+            Connection oldest = greeting.evict();
             oldest.loop()
                     .execute(() -> oldest.fail(
                             new TransportException(Reason.OVERLOADED, "too many handshakes are under way")));
         }
-        greeting.add(connection);
+        greeting.add(connection.origin(), connection);
     }
 
     synchronized void admit(Connection connection) throws TransportException {

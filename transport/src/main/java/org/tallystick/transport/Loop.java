@@ -6,28 +6,19 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** One network thread. State touched only by its tasks and its connections' handlers needs no lock. */
 public final class Loop implements Executor {
     final EventLoop eventLoop;
     final SendQueue sendQueue = new SendQueue(this);
+    final HandshakeTurns handshakes = new HandshakeTurns(this);
     private final Naps naps;
     private final int index;
-    private @Nullable Workbench workbench;
 
     Loop(EventLoop eventLoop, Naps naps, int index) {
         this.eventLoop = eventLoop;
         this.naps = naps;
         this.index = index;
-    }
-
-    /** Only on the loop. */
-    Workbench workbench() {
-        if (workbench == null) {
-            workbench = Workbench.current();
-        }
-        return workbench;
     }
 
     /** Only on the loop. More work is on its way, so the loop should not nap first. */

@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -12,9 +13,12 @@ final class RecordReader {
     /** Far more than any flight of a handshake takes. */
     private static final int MAX_STEPS = 16;
 
+    /** Twice the longest certificate that is accepted. */
+    private static final int MAX_PUT_OFF_BYTES = 8192;
+
     private final SSLEngine engine;
     private final FrameWriter writer;
-    private byte @Nullable [] unfinishedRecord;
+    private byte @Nullable [] unopened;
     private boolean isShakingHands = true;
     private boolean hasEnded;
 
@@ -38,10 +42,10 @@ final class RecordReader {
      */
     ByteBuffer open(Workbench bench, int count) throws SSLException {
         ByteBuffer sealed = bench.sealedIn.limit(Workbench.RECORD_BYTES + count).position(Workbench.RECORD_BYTES);
-        if (unfinishedRecord != null) {
-            sealed.position(Workbench.RECORD_BYTES - unfinishedRecord.length);
-            sealed.put(sealed.position(), unfinishedRecord);
-            unfinishedRecord = null;
+        if (unopened != null) {
+            sealed.position(Workbench.RECORD_BYTES - unopened.length);
+            sealed.put(sealed.position(), unopened);
+            unopened = null;
         }
         ByteBuffer plain = bench.plainIn.clear();
         while (sealed.hasRemaining() && !hasEnded) {
@@ -59,12 +63,22 @@ final class RecordReader {
         return plain.flip();
     }
 
+    /** Sets aside what was read onto the workbench, for the next {@link #open}. Only during the handshake. */
+    void putOff(Workbench bench, int count) throws SSLException {
+        byte[] earlier = unopened == null ? new byte[0] : unopened;
+        if (earlier.length + count > MAX_PUT_OFF_BYTES) {
+            throw new SSLException("the handshake is too long");
+        }
+        unopened = Arrays.copyOf(earlier, earlier.length + count);
+        bench.sealedIn.clear().get(Workbench.RECORD_BYTES, unopened, earlier.length, count);
+    }
+
     private void keep(ByteBuffer rest) throws SSLException {
         if (rest.remaining() > Workbench.RECORD_BYTES) {
             throw new SSLException("a record is too long");
         }
-        unfinishedRecord = new byte[rest.remaining()];
-        rest.get(unfinishedRecord);
+        unopened = new byte[rest.remaining()];
+        rest.get(unopened);
     }
 
     /** Does all that needs no more input, and returns whether there was any such thing. */

@@ -147,7 +147,10 @@ public final class Transport implements AutoCloseable {
             loop.eventLoop.register(channel);
             var unlimited = new FrameBudgets(Long.MAX_VALUE);
             SSLEngine engine = tls.clientEngine(certificate);
-            new ChannelDriver(connection, engine, () -> tls.forget(engine), greeting.roster(), greeting, unlimited)
+            new ChannelDriver(
+                            connection,
+                            engine,
+                            new Opening(greeting.roster(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
             Resolver.resolve(
                     address,
@@ -187,10 +190,7 @@ public final class Transport implements AutoCloseable {
                         new ChannelDriver(
                                         connection,
                                         context.newEngine(channel.alloc()),
-                                        () -> {},
-                                        self.roster(),
-                                        greeting,
-                                        frameBudgets)
+                                        new Opening(self.roster(), greeting, frameBudgets, () -> {}))
                                 .start();
                     }
                 })

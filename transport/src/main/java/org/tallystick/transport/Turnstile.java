@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Accepts a few sockets, and no more until every loop has had a turn. A handshake costs as much as dozens of messages. If
- * handshakes could hold up the open connections, their owners would give up on them and add to the handshakes. Sockets
- * that must wait do so in the kernel's queue, at no cost.
+ * Accepts a few sockets, and no more until every loop has had a turn. So callers cannot hold up the open connections even by
+ * the work of setting their sockets up. Those that must wait do so in the kernel's queue, at no cost. The handshakes
+ * themselves are paced by {@link HandshakeTurns}.
  */
 final class Turnstile extends ChannelInboundHandlerAdapter {
     static final int SOCKETS_PER_LOOP_TURN = 8;

@@ -19,22 +19,29 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TestExchange.End;
 import org.tallystick.transport.TestExchange.Server;
 import org.tallystick.transport.TransportException.Reason;
 
-/** Frames, bounds and deadlines. */
+/** Frames, bounds and deadlines, with the native libraries and without. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class ConnectionTest {
     private static final LinkLimits LIMITS =
             new LinkLimits(2 * Limits.MIB, 64 * Limits.KIB, 64 * Limits.MIB, Duration.ofSeconds(30));
 
     private final TestExchange exchange = new TestExchange(1);
-    private final Transport transport = new Transport("test", 3);
-    private final Server server = new Server(transport, exchange.node(0), LIMITS, 2);
+    private final Transport transport;
+    private final Server server;
 
-    ConnectionTest() throws IOException {}
+    ConnectionTest(boolean prefersNative) throws IOException {
+        transport = new Transport("test", 3, prefersNative);
+        server = new Server(transport, exchange.node(0), LIMITS, 2);
+    }
 
     @AfterEach
     void close() {

@@ -1,0 +1,63 @@
+package org.tallystick.transport;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The sockets of one port that have not yet proved who they are, by origin. Not thread-safe. */
+final class Strangers<S> {
+    private final class Crowd {
+        final Origin origin;
+        final long number = crowdsMade++;
+        final Set<S> oldestFirst = new LinkedHashSet<>();
+
+        Crowd(Origin origin) {
+            this.origin = origin;
+        }
+    }
+
+    private final Map<Origin, Crowd> byOrigin = new HashMap<>();
+    private final Map<S, Crowd> bySocket = new HashMap<>();
+    private final TreeSet<Crowd> largestFirst =
+            new TreeSet<>(Comparator.<Crowd>comparingInt(crowd -> -crowd.oldestFirst.size())
+                    .thenComparingLong(crowd -> crowd.number));
+    private long crowdsMade;
+
+    Set<S> all() {
+        return bySocket.keySet();
+    }
+
+    void add(Origin origin, S socket) {
+        Crowd crowd = byOrigin.computeIfAbsent(origin, Crowd::new);
+        largestFirst.remove(crowd);
+        crowd.oldestFirst.add(socket);
+        largestFirst.add(crowd);
+        bySocket.put(socket, crowd);
+    }
+
+    /** Returns whether it was here. */
+    boolean remove(S socket) {
+        Crowd crowd = bySocket.remove(socket);
+        if (crowd == null) {
+            return false;
+        }
+        largestFirst.remove(crowd);
+        crowd.oldestFirst.remove(socket);
+        if (crowd.oldestFirst.isEmpty()) {
+            byOrigin.remove(crowd.origin);
+        } else {
+            largestFirst.add(crowd);
+        }
+        return true;
+    }
+
+    /** Removes and returns the oldest socket of the origin that has the most. */
+    S evict() {
+        S oldest = largestFirst.first().oldestFirst.iterator().next();
+        remove(oldest);
+        return oldest;
+    }
+}
