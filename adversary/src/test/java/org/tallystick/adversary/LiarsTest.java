@@ -57,8 +57,31 @@ class LiarsTest {
         stage.assertSameLogAt(0, 1, 6);
     }
 
+    @Test
+    void signaturesAreCheckedOnlyWhereTagsAreAbusedAndThatStopsNothing() throws Exception {
+        long checkedAtFirst = counter(0, "signatures.slices-checked");
+        desk.publishRound();
+        assertThat(counter(0, "signatures.slices-checked")).isEqualTo(checkedAtFirst);
+
+        try (ActiveFault lie = stage.exchange.begin(Fault.STRIP_TAGS, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 0 && counter(0, "signatures.slices-checked") > checkedAtFirst);
+        }
+        assertThat(counter(0, "signatures.members-suspected")).isZero();
+        try (ActiveFault lie = stage.exchange.begin(Fault.PARTIAL_TAGS, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 500 && counter(0, "signatures.members-suspected") == LIARS.size());
+        }
+        try (ActiveFault lie = stage.exchange.begin(Fault.FORGE, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 50_000 && rejectedBy(0) > 20);
+        }
+        assertThat(counter(0, "signatures.members-suspected")).isEqualTo(LIARS.size());
+    }
+
     private long rejectedBy(int member) {
-        return stage.status(member).counters().getOrDefault("peers.messages-rejected", 0L);
+        return counter(member, "peers.messages-rejected");
+    }
+
+    private long counter(int member, String name) {
+        return stage.status(member).counters().getOrDefault(name, 0L);
     }
 
     @Test

@@ -18,11 +18,16 @@ import org.tallystick.ledger.wire.ToClient;
 final class Publishing {
     static final int MAX_PUBLISHERS = 1024;
 
+    /** Each may cost a signature check. After so many the client pays for a new handshake, and those are paced. */
+    static final int MAX_FORGERIES = 8;
+
     final Intake intake;
     private final Session session;
     private final Shard shard;
     private final AppId app;
     private final Set<PublisherId> publishers = new LinkedHashSet<>();
+
+    private int forgeries;
 
     Publishing(Session session, AppId app) {
         this.session = session;
@@ -43,6 +48,9 @@ final class Publishing {
                 refuse(submission.header(), refusal);
                 refusal = refusal == Refusal.NOT_AUTHENTIC ? Refusal.BUSY : refusal;
             }
+        }
+        if (forgeries > MAX_FORGERIES) {
+            session.drop("the client keeps sending slices that are not authentic");
         }
     }
 
@@ -67,6 +75,7 @@ final class Publishing {
                         shard.heights.checksSignatures(submission.header().partition()))
                 .orElse(null);
         if (slice == null) {
+            forgeries++;
             return Refusal.NOT_AUTHENTIC;
         }
         return intake.offer(slice) ? null : Refusal.BUSY;

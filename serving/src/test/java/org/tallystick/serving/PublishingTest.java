@@ -53,6 +53,19 @@ class PublishingTest {
     }
 
     @Test
+    void aClientThatKeepsForgingIsDropped() {
+        Submission forged = node.slice(node.customs, node.bank.keys().signing(), 1, 0, List.of(new byte[1]));
+        for (int i = 0; i < Publishing.MAX_FORGERIES; i++) {
+            customs.publish(forged);
+        }
+        assertThat(customs.closedBecause).isNull();
+
+        customs.publish(forged);
+
+        assertThat(customs.closedBecause).contains("not authentic");
+    }
+
+    @Test
     void aFullReplicaAsksForAResend() {
         node.isReplicaFull = true;
         customs.publish(node.slice(node.customs, 1, 0, "release"));

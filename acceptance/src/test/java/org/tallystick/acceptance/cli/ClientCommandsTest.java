@@ -175,6 +175,15 @@ class ClientCommandsTest {
     }
 
     @Test
+    void aTopicCanHaveEverySignatureChecked() {
+        assertThat(tally("topic create payments --check-signatures").succeeded().out())
+                .contains("all signatures checked");
+        publish("payments", "paid\n").succeeded();
+
+        assertThat(tally("topic create payments").err()).contains("already exists", "all signatures checked");
+    }
+
+    @Test
     void expiredMessagesAreAProvenGapAndTheirReceiptsStayValid() {
         assertThat(tally("topic create brief --retention 1s --retention-bytes 1GiB")
                         .succeeded()

@@ -29,9 +29,6 @@ final class KnownApps {
         /** Null if the app's key is one that would make the shared secret public. */
         private final @Nullable TagKey tagKey;
 
-        /** Set once it has sent this node a bad signature under a good tag, which no correct program does. */
-        volatile boolean isBarred;
-
         private App(int issuer, VerifyingKey key, @Nullable TagKey tagKey) {
             this.issuer = issuer;
             this.key = key;

@@ -14,6 +14,7 @@ import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
@@ -67,7 +68,7 @@ final class Publishers {
         Slice slice = submission.slice();
         Admission admission = submission.admission();
         App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
-        if (app == null || app.isBarred) {
+        if (app == null) {
             return null;
         }
         boolean isTagged = app.hasTagged(slice.digest(), admission, seat.member());
@@ -78,9 +79,7 @@ final class Publishers {
             return null;
         }
         if (!isSigned(app, slice.header(), slice.authorship())) {
-            if (isTagged) {
-                app.isBarred = true;
-            }
+
             return null;
         }
         // Without tags, every other replica has to check the signature too.
@@ -167,9 +166,8 @@ final class Publishers {
         if (app == null) {
             throw new InvalidProofException("a doubted slice has no valid credential");
         }
-        if (suspects(app.issuer)
-                || !app.hasTagged(
-                        Slice.digestOf(doubt.header(), doubt.authorship()), doubt.admission(), seat.member())) {
+        Digest slice = Slice.digestOf(doubt.header(), doubt.authorship());
+        if (suspects(app.issuer) || !app.hasTagged(slice, doubt.admission(), seat.member())) {
             return false;
         }
         check(!isSigned(app, doubt.header(), doubt.authorship()), "a doubted slice is well signed");
