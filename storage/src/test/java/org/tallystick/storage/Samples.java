@@ -1,7 +1,9 @@
 package org.tallystick.storage;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.Quorum;
@@ -42,6 +44,9 @@ final class Samples {
 
     private static final PublicKeys APP_KEYS = keys(new Random(1));
 
+    /** One object for each, as decoding gives. */
+    private static final Map<Integer, PublisherId> PUBLISHERS = new ConcurrentHashMap<>();
+
     private Samples() {}
 
     static Roster roster(String name) {
@@ -63,7 +68,7 @@ final class Samples {
     }
 
     static PublisherId publisher(int number) {
-        return new PublisherId(new AppId(0, "app", APP_KEYS), number);
+        return PUBLISHERS.computeIfAbsent(number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number));
     }
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {

@@ -39,7 +39,10 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
-    public Reader openBulkReader() {
+public void willRead(List<Part> parts) { disk.willRead(parts); }
+
+@Override
+public Reader openBulkReader() {
         return disk.openBulkReader();
     }
 

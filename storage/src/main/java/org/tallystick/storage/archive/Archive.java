@@ -119,6 +119,29 @@ public final class Archive {
                 .toList();
     }
 
+    /**
+     * The blocks that a reader is about to want, as far as the index has them without a gap, from one look at it. Each lies
+     * in another file, so the disk is asked for them all at once.
+     */
+    public List<Block> fetch(int partition, long fromHeight, long toHeight, long bytes, long skippedTo, long head)
+            throws IOException {
+        var blocks = new ArrayList<Block>();
+        var parts = new ArrayList<Disk.Part>();
+        for (BlockEntry entry : index.run(
+                partition,
+                fromHeight,
+                toHeight,
+                bytes,
+                found -> found.start().skippedTo() == skippedTo && found.lastHeight() <= head)) {
+            blocks.add(new ArchivedBlock(disk, entry));
+            parts.add(new Disk.Part(HistoryFile.NAMES.name(entry.file()), entry.position(), entry.length()));
+        }
+        if (parts.size() > 1) {
+            disk.willRead(parts);
+        }
+        return blocks;
+    }
+
     /** Frees what the trim points allow. They must be durable already. */
     public synchronized void reclaim(TrimPoints trimmed) throws IOException {
         reclaimer.run(trimmed, nextFile);

@@ -92,6 +92,30 @@ final class ArchiveIndex {
         return found;
     }
 
+    /** Blocks that follow one another, from the one that holds a height until they reach the other, or have this many bytes. */
+    List<BlockEntry> run(int partition, long fromHeight, long toHeight, long bytes, Predicate<BlockEntry> isUsable)
+            throws IOException {
+        var found = new ArrayList<BlockEntry>();
+        long[] foundBytes = {0};
+        store.scan(blockKey(partition, fromHeight, Long.MAX_VALUE), (key, value) -> {
+            long next = found.isEmpty() ? fromHeight : found.getLast().lastHeight() + 1;
+            BlockEntry block =
+                    key[0] == BLOCKS ? intact(key, value, BlockEntry::read).orElse(null) : null;
+            if (block == null
+                    || block.partition() != partition
+                    || block.start().parent().height() >= next
+                    || !isUsable.test(block)) {
+                return false;
+            }
+            if (next <= block.lastHeight()) {
+                found.add(block);
+                foundBytes[0] += block.batchBytes();
+            }
+            return block.lastHeight() < toHeight && foundBytes[0] < bytes;
+        });
+        return found;
+    }
+
     Optional<BlockEntry> block(long file, Inventory.Item item) throws IOException {
         return get(blockKey(item.partition(), item.lastHeight(), file), BlockEntry::read);
     }

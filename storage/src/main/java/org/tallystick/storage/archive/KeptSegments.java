@@ -87,22 +87,33 @@ final class KeptSegments {
     /** Reads the batches at these places, which count segments from the first that was kept, and checks each. */
     static List<ByteBuffer> read(Disk disk, long file, long[] places, int[] lengths) throws IOException {
         var names = new HashMap<Integer, String>();
-        var batches = new ArrayList<ByteBuffer>(places.length);
+        var parts = new ArrayList<Disk.Part>(places.length);
         for (int i = 0; i < places.length; i++) {
             String name = names.computeIfAbsent(Segments.segmentOf(places[i]), index -> name(file, index));
-            byte[] record = new byte[lengths[i] + RecordCodec.HELD_OVERHEAD_BYTES];
-            try {
-                disk.read(name, Segments.offsetOf(places[i]), ByteBuffer.wrap(record));
-            } catch (IOException e) {
-                MalformedException.require(disk.exists(name), disk.describe(name) + " is missing");
-                throw e;
-            }
-            if (!Checksums.holds(record, 0, record.length)) {
-                throw new MalformedException(
-                        "the checksum is wrong in " + disk.describe(name) + ", byte " + Segments.offsetOf(places[i]));
-            }
-            batches.add(ByteBuffer.wrap(record, RecordCodec.TYPE_BYTES, lengths[i]));
+            parts.add(new Disk.Part(name, Segments.offsetOf(places[i]), lengths[i] + RecordCodec.HELD_OVERHEAD_BYTES));
+        }
+        if (parts.size() > 1) {
+            disk.willRead(parts);
+        }
+        var batches = new ArrayList<ByteBuffer>(places.length);
+        for (Disk.Part part : parts) {
+            batches.add(readBatch(disk, part));
         }
         return batches;
+    }
+
+    private static ByteBuffer readBatch(Disk disk, Disk.Part part) throws IOException {
+        byte[] record = new byte[part.length()];
+        try {
+            disk.read(part.file(), part.position(), ByteBuffer.wrap(record));
+        } catch (IOException e) {
+            MalformedException.require(disk.exists(part.file()), disk.describe(part.file()) + " is missing");
+            throw e;
+        }
+        if (!Checksums.holds(record, 0, record.length)) {
+            throw new MalformedException(
+                    "the checksum is wrong in " + disk.describe(part.file()) + ", byte " + part.position());
+        }
+        return ByteBuffer.wrap(record, RecordCodec.TYPE_BYTES, record.length - RecordCodec.HELD_OVERHEAD_BYTES);
     }
 }

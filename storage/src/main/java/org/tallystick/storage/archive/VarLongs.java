@@ -1,6 +1,5 @@
 package org.tallystick.storage.archive;
 
-import java.util.Arrays;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -30,9 +29,13 @@ public final class VarLongs {
     }
 
     public static void writeAll(ByteWriter out, long[] values) {
-        out.u32(values.length);
-        for (long value : values) {
-            write(out, value);
+        writeAll(out, values, values.length);
+    }
+
+    public static void writeAll(ByteWriter out, long[] values, int count) {
+        out.u32(count);
+        for (int i = 0; i < count; i++) {
+            write(out, values[i]);
         }
     }
 
@@ -40,7 +43,9 @@ public final class VarLongs {
         int count = in.u32();
         MalformedException.require(count <= in.remaining(), "the input ends too early");
         long[] values = new long[count];
-        Arrays.setAll(values, _ -> read(in));
+        for (int i = 0; i < count; i++) {
+            values[i] = read(in);
+        }
         return values;
     }
 }

@@ -23,6 +23,8 @@ public interface Disk extends Closeable {
     /** The store's writes start and end at multiples of this. */
     int SECTOR_BYTES = 512;
 
+    record Part(String file, long position, int length) {}
+
     /** Reads as {@link Disk#read} does. Thread-safe. */
     interface Reader extends AutoCloseable {
         void read(String file, long position, ByteBuffer into) throws IOException;
@@ -49,6 +51,9 @@ public interface Disk extends Closeable {
 
     /** Reads until the buffer is full or the file ends. Throws if there is no such file. */
     void read(String file, long position, ByteBuffer into) throws IOException;
+
+    /** Lets the disk fetch these parts side by side, for reads that will follow one by one. It neither waits nor fails. */
+    default void willRead(List<Part> parts) {}
 
     /** Writes all that remains in the buffer. The position is at most the file's size. */
     void write(String file, long position, ByteBuffer bytes) throws IOException;

@@ -121,6 +121,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void willRead(List<Part> parts) {
+        ReadAhead.start(folder, parts);
+    }
+
+    @Override
     public Reader openBulkReader() {
         return new MappedFiles(folder);
     }

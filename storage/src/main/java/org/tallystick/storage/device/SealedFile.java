@@ -2,6 +2,8 @@ package org.tallystick.storage.device;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.CRC32C;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -19,13 +21,18 @@ public final class SealedFile {
     /** A journal's sync may have to wait for one such write, so it is no longer than the disk needs for its full speed. */
     private static final int WRITE_BYTES = 256 * Limits.KIB;
 
+    /** Direct I/O needs no copy of these. There are as many as files were ever written at once. */
+    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
+
+    private static final int ALIGNMENT_BYTES = 4 * Limits.KIB;
+
     private final Disk disk;
     private final String name;
     private final String draft;
     private final ByteWriter part = new ByteWriter();
     private final CRC32C footerChecksum = new CRC32C();
     private int writtenBytes;
-    private ByteBuffer pending = ByteBuffer.allocate(Disk.SECTOR_BYTES);
+    private final ByteBuffer pending;
     private int footerBytes;
 
     public SealedFile(Disk disk, String name) throws IOException {
@@ -33,6 +40,12 @@ public final class SealedFile {
         this.name = name;
         this.draft = DRAFT_PREFIX + name;
         disk.create(draft);
+        ByteBuffer spare = SPARE_BUFFERS.poll();
+        pending = spare != null
+                ? spare
+                : ByteBuffer.allocateDirect(WRITE_BYTES + ALIGNMENT_BYTES)
+                        .alignedSlice(ALIGNMENT_BYTES)
+                        .slice(0, WRITE_BYTES);
     }
 
     public static void deleteDrafts(Disk disk) throws IOException {
@@ -88,6 +101,7 @@ public final class SealedFile {
                 .putInt((int) footerChecksum.getValue());
         append(end.array(), end.capacity());
         disk.write(draft, writtenBytes, pending.flip());
+        SPARE_BUFFERS.add(pending.clear());
         disk.sync(draft);
         disk.rename(draft, name);
         disk.syncFolder();
@@ -99,9 +113,6 @@ public final class SealedFile {
                 disk.writeInBulk(draft, writtenBytes, pending.flip());
                 writtenBytes += WRITE_BYTES;
                 pending.clear();
-            } else if (!pending.hasRemaining()) {
-                pending = ByteBuffer.allocate(Math.min(WRITE_BYTES, 8 * pending.capacity()))
-                        .put(pending.flip());
             }
             int count = Math.min(length - from, pending.remaining());
             pending.put(bytes, from, count);

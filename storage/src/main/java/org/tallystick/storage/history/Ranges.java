@@ -1,8 +1,11 @@
 package org.tallystick.storage.history;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
@@ -58,10 +61,11 @@ public final class Ranges {
         var batches = new ArrayList<ByteBuffer>();
         long bytesLeft = Math.min(softLimitBytes, Limits.MAX_RANGE_BYTES);
         Piece last = null;
+        Queue<Block> ahead = fetch(bounds, afterHeight, untilHeight, bytesLeft);
         for (long reached = afterHeight; bounds.holds(reached + 1); reached = afterHeight + batches.size()) {
             var room = new Block.Room(bytesLeft, Limits.MAX_RANGE_BATCHES - batches.size(), untilHeight, last == null);
             Piece next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1))
-                    ? piece(partition, reached, room)
+                    ? piece(partition, reached, room, ahead)
                     : null;
             if (next == null) {
                 break;
@@ -73,7 +77,38 @@ public final class Ranges {
         return last == null ? Optional.empty() : Optional.of(new Piece(batches, last.certificate()));
     }
 
-    private @Nullable Piece piece(int partition, long afterHeight, Block.Room room) {
+    /** It looks twice as far as this range can go, so that the next one is on its way from the disk as well. */
+    private Queue<Block> fetch(LogBounds bounds, long afterHeight, long untilHeight, long bytes) {
+        var ahead = new ArrayDeque<Block>();
+        int partition = bounds.head().partition();
+        if (bounds.holds(afterHeight + 1)
+                && blocks.memory.recentBlockHolding(partition, afterHeight + 1).isEmpty()) {
+            long toHeight = Math.min(untilHeight, afterHeight + 2 * Limits.MAX_RANGE_BATCHES);
+            try {
+                ahead.addAll(blocks.archive.fetch(
+                        partition,
+                        afterHeight + 1,
+                        toHeight,
+                        2 * bytes,
+                        bounds.skippedTo(),
+                        bounds.head().height()));
+            } catch (IOException e) {
+                // Looking up each block by itself reports it.
+            }
+        }
+        return ahead;
+    }
+
+    private @Nullable Piece piece(int partition, long afterHeight, Block.Room room, Queue<Block> ahead) {
+        Block likely = ahead.poll();
+        try {
+            if (likely != null) {
+                return likely.read(afterHeight, room);
+            }
+        } catch (IOException | MalformedException e) {
+            // It may have been moved, or there may be another copy.
+            ahead.clear();
+        }
         try {
             return blocks.use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room)))
                     .orElse(null);

@@ -34,28 +34,30 @@ final class CertifiedLog {
     private SequenceTable sequences;
     private @Nullable GrowingBlock open;
 
-    /** True while an image shares the summary and the table, which must then be copied before they change. */
-    private boolean isShared;
-
-    record Image(LogBounds bounds, LogSummary summary, SequenceTable sequences) implements Encodable {
+    /** @param sequences a packed {@link SequenceTable} */
+    record Image(LogBounds bounds, LogSummary summary, byte[] sequences) implements Encodable {
         static Image empty(ChainHead genesis) {
-            return new Image(LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable());
+            return new Image(
+                    LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable().pack(new ByteWriter(4)));
         }
 
         static Image read(ByteReader in, int publishers) {
-            return new Image(LogBounds.read(in), LogSummary.read(in), SequenceTable.read(in, publishers));
+            return new Image(
+                    LogBounds.read(in),
+                    LogSummary.read(in),
+                    SequenceTable.read(in, publishers).pack(new ByteWriter()));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.put(bounds).put(summary).put(sequences);
+            out.put(bounds).put(summary).raw(sequences);
         }
     }
 
     CertifiedLog(Image image) {
         setBounds(image.bounds());
         summary = image.summary();
-        sequences = image.sequences();
+        sequences = SequenceTable.read(new ByteReader(image.sequences()), Integer.MAX_VALUE);
     }
 
     /** The one method that needs no lock. */
@@ -91,11 +93,7 @@ final class CertifiedLog {
 
     /** Notes where a certified chain lies. Each of its batches must then go to {@link #append}. */
     void beginChain(HeldBatch[] chain, LockProof certificate, Extent record, int blockBytes) {
-        if (isShared) {
-            summary = summary.copy();
-            sequences = sequences.copy();
-            isShared = false;
-        }
+
         if (open == null || !open.hasRoomFor(chain)) {
             if (open != null) {
                 open.close();
@@ -110,7 +108,7 @@ final class CertifiedLog {
     }
 
     void append(Batch batch, Retention retention, PublisherNumbers publishers) {
-        summary.add(batch, retention, _ -> {});
+        summary.add(batch, retention);
         head = batch.head();
         height++;
         List<Slice> slices = batch.slices();
@@ -155,7 +153,7 @@ final class CertifiedLog {
     }
 
     /** Closes the recent blocks, and passes on those that are not trimmed already. */
-    Image takeImage(List<GrowingBlock> toArchive) {
+    Image takeImage(List<GrowingBlock> toArchive, ByteWriter scratch) {
         LogBounds bounds = bounds();
         for (GrowingBlock block : recent) {
             if (block.lastHeight() > bounds.start().height()) {
@@ -163,8 +161,7 @@ final class CertifiedLog {
             }
         }
         open = null;
-        isShared = true;
-        return new Image(bounds, summary, sequences);
+        return new Image(bounds, summary.copy(), sequences.pack(scratch));
     }
 
     void onArchivedUpTo(long archived) {

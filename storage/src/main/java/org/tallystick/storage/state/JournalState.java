@@ -14,6 +14,7 @@ import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -184,12 +185,13 @@ final class JournalState {
         return known;
     }
 
-    /** It is quick: tables are shared until they next change, and the encoding is left for later, outside the lock. */
+    /** It takes a few microseconds for each partition. Most of the encoding is left for later, outside the lock. */
     StateImage takeImage(BiConsumer<GrowingBlock, Retention> toArchive) {
         var images = new ArrayList<PartitionImage>(partitions.size());
         var blocks = new ArrayList<GrowingBlock>();
+        var scratch = new ByteWriter();
         for (PartitionState partition : inOrder()) {
-            images.add(partition.takeImage(blocks));
+            images.add(partition.takeImage(blocks, scratch));
             for (GrowingBlock block : blocks) {
                 toArchive.accept(block, catalog.retentionOf(partition.id));
             }

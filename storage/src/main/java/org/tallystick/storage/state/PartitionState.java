@@ -10,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -152,11 +153,12 @@ final class PartitionState {
         }
     }
 
-    PartitionImage takeImage(List<GrowingBlock> toArchive) {
+    PartitionImage takeImage(List<GrowingBlock> toArchive, ByteWriter scratch) {
         for (HeldBatch link = newest; link != null; link = link.older) {
             link.position = HeldBatch.NOWHERE;
         }
-        return new PartitionImage(view, askedView, prepared, committed, lock, heldBatches(), log.takeImage(toArchive));
+        return new PartitionImage(
+                view, askedView, prepared, committed, lock, heldBatches(), log.takeImage(toArchive, scratch));
     }
 
     RecoveredPartition recovered(PublisherNumbers publishers) {

@@ -1,43 +1,32 @@
 package org.tallystick.storage.state;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.VarLongs;
 
-/** Where one partition's publishers stand, a row for each in the order of their first slices. Plain arrays, quick to copy. */
-final class SequenceTable implements Encodable {
+/** Where one partition's publishers stand, a row for each in the order of their first slices. */
+final class SequenceTable {
     private static final int PUBLISHER = 0;
     private static final int SESSION = 1;
     private static final int NEXT_SEQUENCE = 2;
     private static final int LAST_HEIGHT = 3;
     private static final int FIELDS = 4;
 
-    private long[] fields;
+    private long[] fields = new long[0];
     private int rows;
 
     /** Open addressing by publisher's number. A slot holds a row plus one, and at least half are empty. */
-    private int[] slots;
+    private int[] slots = new int[2];
 
-    SequenceTable() {
-        this(new long[0], 0, new int[2]);
-    }
-
-    private SequenceTable(long[] fields, int rows, int[] slots) {
-        this.fields = fields;
-        this.rows = rows;
-        this.slots = slots;
-    }
-
-    SequenceTable copy() {
-        return new SequenceTable(fields.clone(), rows, slots.clone());
-    }
+    /** Its byte form, until it next changes. */
+    private byte @Nullable [] packed;
 
     int rows() {
         return rows;
@@ -61,6 +50,7 @@ final class SequenceTable implements Encodable {
     }
 
     void put(int publisher, long session, long nextSequence, long lastHeight) {
+        packed = null;
         int row = rowOf(publisher);
         int at = (row < 0 ? addRow(publisher) : row) * FIELDS;
         fields[at + SESSION] = session;
@@ -74,7 +64,9 @@ final class SequenceTable implements Encodable {
 
     private long[] column(int field) {
         long[] column = new long[rows];
-        Arrays.setAll(column, row -> fields[row * FIELDS + field]);
+        for (int row = 0; row < rows; row++) {
+            column[row] = fields[row * FIELDS + field];
+        }
         return column;
     }
 
@@ -113,8 +105,12 @@ final class SequenceTable implements Encodable {
         return table;
     }
 
-    @Override
-    public void write(ByteWriter out) {
-        VarLongs.writeAll(out, Arrays.copyOf(fields, rows * FIELDS));
+    /** What {@link #read} takes. It is a sixth of the table's size, and so the cheapest copy to keep during a checkpoint. */
+    byte[] pack(ByteWriter scratch) {
+        if (packed == null) {
+            VarLongs.writeAll(scratch.clear(), fields, rows * FIELDS);
+            packed = scratch.toArray();
+        }
+        return packed;
     }
 }
