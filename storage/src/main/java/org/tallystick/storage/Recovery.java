@@ -10,6 +10,7 @@ import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.SealedFile;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalRepair;
@@ -29,7 +30,13 @@ final class Recovery {
     private final JournalRepair repair;
 
     /** @param unsavedBytes how much journal there is since the last state file */
-    record Outcome(JournalWriter writer, Memory memory, Archive archive, StateFiles stateFiles, long unsavedBytes) {}
+    record Outcome(
+            JournalWriter writer,
+            Memory memory,
+            Archive archive,
+            StateFiles stateFiles,
+            Spares spares,
+            long unsavedBytes) {}
 
     Recovery(Disk disk, Stamp stamp, StoreOptions options, Consumer<String> notes) {
         this.disk = disk;
@@ -42,7 +49,8 @@ final class Recovery {
     Outcome run(Roster roster, KeyValueStore index) throws IOException {
         SealedFile.deleteDrafts(disk);
         repair.syncWhatIsThere();
-        var stateFiles = new StateFiles(disk);
+        var spares = new Spares(disk, options.spareBytes());
+        var stateFiles = new StateFiles(disk, spares);
         StateImage saved = stateFiles.loadNewest(notes);
         var memory = new Memory(disk, roster, options.historyBlockBytes(), saved);
         var journal = new JournalScanner(disk, stamp);
@@ -62,8 +70,8 @@ final class Recovery {
         }
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
-        var writer = new JournalWriter(disk, stamp, options, last);
-        Archive archive = Archive.open(disk, index, options.historyFileBytes(), options.keeping(), notes);
+        var writer = new JournalWriter(disk, spares, stamp, options, last);
+        Archive archive = Archive.open(disk, spares, index, options.historyFileBytes(), options.keeping(), notes);
         if (repair.isLossMarked()) {
             memory.add(writer.append(List.of(new JournalRecord.Amnesia(true)), FrameHeader.NONE));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
@@ -71,7 +79,7 @@ final class Recovery {
             repair.unmarkLoss();
             unsavedBytes = 0;
         }
-        return new Outcome(writer, memory, archive, stateFiles, unsavedBytes);
+        return new Outcome(writer, memory, archive, stateFiles, spares, unsavedBytes);
     }
 
     private void admitLoss(String evidence) throws IOException {

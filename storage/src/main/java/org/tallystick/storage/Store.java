@@ -28,6 +28,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.history.Blocks;
 import org.tallystick.storage.history.Proofs;
 import org.tallystick.storage.history.Ranges;
@@ -55,6 +56,9 @@ public final class Store implements Journal, History, AutoCloseable {
     /** They join a checkpoint only when it is slow, as it disturbs the journal's syncs less at a gentler pace. */
     private static final int CHECKPOINT_HELPERS = 2;
 
+    /** Expired files are kept for reuse only if the next checkpoint is to be expected this soon. */
+    private static final int SPARES_WAIT_SECONDS = 8;
+
     private final Disk disk;
     private final KeyValueStore index;
     private final StoreOptions options;
@@ -62,6 +66,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final JournalWriter writer;
     private final Memory memory;
     private final Archive archive;
+    private final Spares spares;
     private final Ranges ranges;
     private final Searches searches;
     private final Proofs proofs;
@@ -76,6 +81,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final Failure failure;
     private @Nullable RecoveredState recovered;
     private volatile boolean isClosed;
+    private volatile long journalBytesLastSecond;
 
     private Store(
             Disk disk,
@@ -93,6 +99,7 @@ public final class Store implements Journal, History, AutoCloseable {
         writer = outcome.writer();
         memory = outcome.memory();
         archive = outcome.archive();
+        spares = outcome.spares();
         recovered = memory.recovered();
         var blocks = new Blocks(memory, archive);
         ranges = new Ranges(blocks);
@@ -103,6 +110,7 @@ public final class Store implements Journal, History, AutoCloseable {
         // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
         long headStart = (long) options.checkpointBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStart));
+        journalBytesLastSecond = journalBytes.get();
         checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
         applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
         checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
@@ -175,8 +183,12 @@ public final class Store implements Journal, History, AutoCloseable {
 
     /** Call it about once a second. It also has the executor free space, which nothing else would on an idle node. */
     public DiskSpace diskSpace() {
-        reclaiming.schedule();
         long free = freeBytes();
+        long bytes = journalBytes.get();
+        spares.want(bytes - journalBytesLastSecond >= options.checkpointBytes() / SPARES_WAIT_SECONDS
+                && free >= 2 * options.reserveBytes());
+        journalBytesLastSecond = bytes;
+        reclaiming.schedule();
         return free < options.reserveBytes()
                 ? DiskSpace.EXHAUSTED
                 : free < 2 * options.reserveBytes() ? DiskSpace.LOW : DiskSpace.ENOUGH;

@@ -49,6 +49,11 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         return checkpointBytes / 4;
     }
 
+    /** What one checkpoint writes, with its state file. */
+    long spareBytes() {
+        return 3L * checkpointBytes / 2;
+    }
+
     /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */
     public long reserveBytes() {
         return 3L * checkpointBytes + segmentBytes;

@@ -52,7 +52,7 @@ class KeptSegmentsTest {
     }
 
     @Test
-    void keptSegmentsExpire() {
+    void keptSegmentsExpireAndAreWrittenOver() {
         var traffic = new Traffic(_ -> new Retention(30_000, Retention.UNLIMITED));
         Store store = machine.run(List.of(traffic.createTopics(1, 8)));
         for (int second = 0; second < 400; second++) {
@@ -64,6 +64,9 @@ class KeptSegmentsTest {
         }
 
         assertThat(machine.files("history-")).anyMatch(file -> file.endsWith(".0"));
+        assertThat(machine.disk.createdSegments)
+                .as("segments that were not reused")
+                .isLessThan(40);
         assertThat(machine.disk.usedBytes()).isLessThan(60L * 2 * LARGE_BYTES);
         assertThat(Machine.scrubAll(store)).isEmpty();
     }

@@ -25,6 +25,7 @@ final class MemoryDisk implements Disk {
     long bytesWritten;
     long freeBytes = Long.MAX_VALUE;
     int syncs;
+    int createdSegments;
     boolean isFull;
     boolean failsSyncs;
 
@@ -80,6 +81,7 @@ final class MemoryDisk implements Disk {
     @Override
     public void create(String name) {
         assertThat(files).doesNotContainKey(name);
+        createdSegments += name.startsWith("journal-") ? 1 : 0;
         var file = new File();
         changeNames(names -> names.put(name, file));
     }

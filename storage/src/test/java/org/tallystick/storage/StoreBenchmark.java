@@ -104,6 +104,9 @@ public final class StoreBenchmark {
             store.appendAndSync(records);
             nanos[i] = System.nanoTime() - before;
             store.afterSync();
+            if (i % (1000 / PACE_MILLIS) == 0) {
+                var _ = store.diskSpace();
+            }
             if (retention.millis() * 4 < (long) appends * PACE_MILLIS
                     && (i + 1) % (retention.millis() / PACE_MILLIS) == 0) {
                 reportSpace(store, folder);

@@ -16,11 +16,13 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.JournalRepair;
 
 /** The history files and their index. Any thread may read; those that change it take turns. */
 public final class Archive {
     private final Disk disk;
+    private final Spares spares;
     private final KeyValueStore store;
     private final ArchiveIndex index;
     private final Reclaimer reclaimer;
@@ -29,19 +31,21 @@ public final class Archive {
     private volatile @Nullable Filing filing;
     private long nextFile;
 
-    private Archive(Disk disk, KeyValueStore store, int fileBytes, Keeping keeping) {
+    private Archive(Disk disk, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping) {
         this.keeping = keeping;
         this.fileBytes = fileBytes;
         this.disk = disk;
+        this.spares = spares;
         this.store = store;
         this.index = new ArchiveIndex(store);
         this.reclaimer = new Reclaimer(disk, index, this);
     }
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
-    public static Archive open(Disk disk, KeyValueStore store, int fileBytes, Keeping keeping, Consumer<String> notes)
+    public static Archive open(
+            Disk disk, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping, Consumer<String> notes)
             throws IOException {
-        var archive = new Archive(disk, store, fileBytes, keeping);
+        var archive = new Archive(disk, spares, store, fileBytes, keeping);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -78,14 +82,14 @@ public final class Archive {
         List<Arrival> staying =
                 span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping);
         var toCopy = new ArrayList<>(arrivals);
-        if (!staying.isEmpty() && KeptSegments.keep(disk, nextFile, span)) {
+        if (!staying.isEmpty() && KeptSegments.keep(disk, spares, nextFile, span)) {
             adopt(Filing.writePlaces(newFile(), staying, span));
             Set<Arrival> done = Collections.newSetFromMap(new IdentityHashMap<>());
             done.addAll(staying);
             toCopy.removeIf(done::contains);
         }
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new Filing(disk, journal, nextFile, toCopy, fileBytes);
+            var files = new Filing(disk, spares, journal, nextFile, toCopy, fileBytes);
             nextFile += files.fileCount();
             filing = files;
             for (HistoryFile file : files.finish()) {
@@ -144,6 +148,7 @@ public final class Archive {
 
     /** Frees what the trim points allow. They must be durable already. */
     public synchronized void reclaim(TrimPoints trimmed) throws IOException {
+        spares.deleteUnwanted();
         reclaimer.run(trimmed, nextFile);
     }
 
@@ -162,7 +167,19 @@ public final class Archive {
     }
 
     HistoryFile.Writer newFile() throws IOException {
-        return new HistoryFile.Writer(disk, nextFile++);
+        return new HistoryFile.Writer(disk, null, nextFile++);
+    }
+
+    /** Removes a file, which may be gone already, and the segments that were kept for it. */
+    void retire(long number) throws IOException {
+        String file = HistoryFile.NAMES.name(number);
+        if (disk.exists(file) && disk.size(file) >= fileBytes / 2) {
+            spares.retire(file, Spares.Kind.HISTORY);
+        } else if (disk.exists(file)) {
+            disk.delete(file);
+            disk.syncFolder();
+        }
+        KeptSegments.retire(disk, spares, number);
     }
 
     void adopt(HistoryFile file) throws IOException {

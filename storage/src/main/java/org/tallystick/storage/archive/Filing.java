@@ -10,26 +10,33 @@ import java.util.concurrent.FutureTask;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.Checksums;
 
 /** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
 final class Filing {
     private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
 
-    /** @param fileBytes a file takes no more blocks once it has this much */
-    Filing(Disk disk, Disk.Reader journal, long firstNumber, List<Arrival> arrivals, int fileBytes) {
+    /** @param fileBytes about the most that a file takes */
+    Filing(Disk disk, Spares spares, Disk.Reader journal, long firstNumber, List<Arrival> arrivals, int fileBytes) {
         var byClass = new TreeMap<Integer, List<Arrival>>();
         arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
                 .add(arrival));
         for (List<Arrival> together : byClass.values()) {
+            // Files of equal size, so that each fits the spare that another leaves.
+            long total = together.stream().mapToLong(Arrival::batchBytes).sum();
+            long share = Math.ceilDiv(total, Math.max(1, Math.ceilDiv(total, fileBytes)));
+            boolean fitsSpare = share >= fileBytes / 2;
             for (int from = 0, to = 0; from < together.size(); from = to) {
-                for (long bytes = 0; to < together.size() && bytes < fileBytes; to++) {
+                for (long bytes = 0; to < together.size() && bytes < share; to++) {
                     bytes += together.get(to).batchBytes();
                 }
                 List<Arrival> contents = together.subList(from, to);
                 long number = firstNumber + files.size();
-                files.add(new FutureTask<>(
-                        () -> write(new HistoryFile.Writer(disk, number), contents, new JournalCopier(journal))));
+                files.add(new FutureTask<>(() -> write(
+                        new HistoryFile.Writer(disk, fitsSpare ? spares.take(Spares.Kind.HISTORY) : null, number),
+                        contents,
+                        new JournalCopier(journal))));
             }
         }
     }

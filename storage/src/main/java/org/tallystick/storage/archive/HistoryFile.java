@@ -3,6 +3,7 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -28,9 +29,9 @@ record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
         private final SealedFile file;
         private final List<BlockEntry> blocks = new ArrayList<>();
 
-        Writer(Disk disk, long number) throws IOException {
+        Writer(Disk disk, @Nullable String spare, long number) throws IOException {
             this.number = number;
-            this.file = new SealedFile(disk, NAMES.name(number));
+            this.file = new SealedFile(disk, NAMES.name(number), spare);
         }
 
         void add(BlockStart start, int batchCount, int batchBytes, ByteWriter block) throws IOException {

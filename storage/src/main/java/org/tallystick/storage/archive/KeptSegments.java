@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
@@ -55,10 +56,10 @@ final class KeptSegments {
     }
 
     /** Names the segments durably, before the file that points into them exists. Returns false if the disk cannot. */
-    static boolean keep(Disk disk, long file, JournalSpan span) throws IOException {
+    static boolean keep(Disk disk, Spares spares, long file, JournalSpan span) throws IOException {
         for (int segment = span.firstSegment(); segment <= span.lastSegment(); segment++) {
             if (!disk.link(Segments.name(segment), name(file, segment - span.firstSegment()))) {
-                delete(disk, file);
+                retire(disk, spares, file);
                 return false;
             }
         }
@@ -67,9 +68,9 @@ final class KeptSegments {
     }
 
     /** The file itself must be gone for good. What a crash leaves is for {@link #deleteOrphans}. */
-    static void delete(Disk disk, long file) throws IOException {
+    static void retire(Disk disk, Spares spares, long file) throws IOException {
         for (int index = 0; disk.exists(name(file, index)); index++) {
-            disk.delete(name(file, index));
+            spares.retire(name(file, index), Spares.Kind.SEGMENT);
         }
     }
 

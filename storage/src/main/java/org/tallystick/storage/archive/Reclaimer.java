@@ -121,11 +121,7 @@ final class Reclaimer {
 
     private void delete(ArchiveIndex.FileKey key, Inventory file) throws IOException {
         // The file goes first: an entry left behind is tidied up next time, but a file would stay for ever.
-        if (exists(key.file())) {
-            disk.delete(HistoryFile.NAMES.name(key.file()));
-            disk.syncFolder();
-        }
-        KeptSegments.delete(disk, key.file());
+        archive.retire(key.file());
         index.remove(key, file.items());
     }
 

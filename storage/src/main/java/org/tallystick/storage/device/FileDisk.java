@@ -140,7 +140,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void truncate(String file, long size) throws IOException {
-        writerOf(file).truncate(size);
+        shorten(writerOf(file), size);
     }
 
     @Override
@@ -167,14 +167,20 @@ public final class FileDisk implements Disk {
             readers.invalidate(file);
             return;
         }
-        // Where freed blocks are discarded at once, the device serves nobody else meanwhile: 10 ms for a whole file.
+
         try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
             Files.delete(path);
             readers.invalidate(file);
             syncFolder();
-            for (long size = channel.size() - FREEING_STEP_BYTES; size > 0; size -= FREEING_STEP_BYTES) {
-                channel.truncate(size);
-            }
+            shorten(channel, 0);
+        }
+    }
+
+    /** Where freed blocks are discarded at once, the device serves nobody else meanwhile: 10 ms for a whole file. */
+    private static void shorten(FileChannel channel, long size) throws IOException {
+        for (long left = channel.size(); left > size; ) {
+            left = Math.max(size, left - FREEING_STEP_BYTES);
+            channel.truncate(left);
         }
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
@@ -15,7 +16,7 @@ import org.tallystick.ledger.log.Limits;
  * and durable, so a crash leaves all of it or a draft.
  */
 public final class SealedFile {
-    private static final String DRAFT_PREFIX = "draft-";
+    static final String DRAFT_PREFIX = "draft-";
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
     /** A journal's sync may have to wait for one such write, so it is no longer than the disk needs for its full speed. */
@@ -35,14 +36,17 @@ public final class SealedFile {
     private final ByteBuffer pending;
     private int footerBytes;
 
-    public SealedFile(Disk disk, String name) throws IOException {
+    /** @param spare a file to write over, if there is one */
+    public SealedFile(Disk disk, String name, @Nullable String spare) throws IOException {
         this.disk = disk;
         this.name = name;
-        this.draft = DRAFT_PREFIX + name;
-        disk.create(draft);
-        ByteBuffer spare = SPARE_BUFFERS.poll();
-        pending = spare != null
-                ? spare
+        this.draft = spare != null ? spare : DRAFT_PREFIX + name;
+        if (spare == null) {
+            disk.create(draft);
+        }
+        ByteBuffer buffer = SPARE_BUFFERS.poll();
+        pending = buffer != null
+                ? buffer
                 : ByteBuffer.allocateDirect(WRITE_BYTES + ALIGNMENT_BYTES)
                         .alignedSlice(ALIGNMENT_BYTES)
                         .slice(0, WRITE_BYTES);
@@ -52,6 +56,7 @@ public final class SealedFile {
         for (String file : disk.list()) {
             if (file.startsWith(DRAFT_PREFIX)) {
                 disk.delete(file);
+                disk.syncFolder();
             }
         }
     }
@@ -100,6 +105,10 @@ public final class SealedFile {
                 .putInt(footerBytes)
                 .putInt((int) footerChecksum.getValue());
         append(end.array(), end.capacity());
+        int size = position();
+        if (disk.size(draft) > size) {
+            disk.truncate(draft, size);
+        }
         disk.write(draft, writtenBytes, pending.flip());
         SPARE_BUFFERS.add(pending.clear());
         disk.sync(draft);

@@ -35,13 +35,19 @@ public record FrameHeader(long sequence, long position, int bodyBytes, int frame
 
     /** The header in {@code bytes} at {@code from}, if this journal wrote it at {@code position}. */
     static @Nullable FrameHeader unseal(byte[] bytes, int from, long salt, long position) {
+        FrameHeader header = unseal(bytes, from, salt);
+        return header != null && header.position == position ? header : null;
+    }
+
+    /** The same, wherever it was written. */
+    static @Nullable FrameHeader unseal(byte[] bytes, int from, long salt) {
         if (ByteBuffer.wrap(bytes).getLong(from) != salt || !Checksums.holds(bytes, from, from + BYTES)) {
             return null;
         }
         try {
             var header = read(new ByteReader(ByteBuffer.wrap(bytes, from + Long.BYTES, BYTES - Long.BYTES)));
             boolean fits = header.bodyBytes <= header.frameBytes - BYTES && header.frameBytes % Disk.SECTOR_BYTES == 0;
-            return fits && header.position == position ? header : null;
+            return fits ? header : null;
         } catch (MalformedException e) {
             return null;
         }

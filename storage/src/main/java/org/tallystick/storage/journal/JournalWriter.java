@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.Spares;
 
 /** Appends frames, each with one write and one sync. One thread uses it, and not again after a failure. */
 public final class JournalWriter {
@@ -19,6 +21,7 @@ public final class JournalWriter {
     private static final int MIN_FRAMES_PER_PREWRITE = 8;
 
     private final Disk disk;
+    private final Spares spares;
     private final long salt;
     private final StoreOptions options;
     private final byte[] zeros;
@@ -32,8 +35,10 @@ public final class JournalWriter {
     private boolean isSegmentOver;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
-    public JournalWriter(Disk disk, Stamp stamp, StoreOptions options, FrameHeader last) throws IOException {
+    public JournalWriter(Disk disk, Spares spares, Stamp stamp, StoreOptions options, FrameHeader last)
+            throws IOException {
         this.disk = disk;
+        this.spares = spares;
         this.salt = stamp.salt();
         this.options = options;
         this.zeros = new byte[Math.max(options.prewriteBytes() + options.blockBytes(), FrameHeader.BYTES)];
@@ -94,13 +99,15 @@ public final class JournalWriter {
         String free = !oldSegments.isEmpty() && oldSegments.getFirst() < firstNeeded
                 ? Segments.name(oldSegments.removeFirst())
                 : null;
-        if (free != null && !disk.hasOtherName(free)) {
+        if (free != null && disk.hasOtherName(free)) {
+            // It lives on as history.
+            disk.delete(free);
+            free = null;
+        }
+        free = free != null ? free : expiredSegment();
+        if (free != null) {
             disk.rename(free, Segments.name(segment + 2));
         } else {
-            if (free != null) {
-                // It lives on as history.
-                disk.delete(free);
-            }
             disk.create(Segments.name(segment + 2));
         }
         disk.syncFolder();
@@ -108,6 +115,22 @@ public final class JournalWriter {
         offset = 0;
         fileBytes = disk.size(Segments.name(segment));
         isSegmentOver = false;
+    }
+
+    /** A loss can make the numbers go back, so it must show that its frames name positions that have been passed. */
+    private @Nullable String expiredSegment() throws IOException {
+        String spare = spares.take(Spares.Kind.SEGMENT);
+        if (spare == null) {
+            return null;
+        }
+        byte[] first = new byte[FrameHeader.BYTES];
+        disk.read(spare, 0, ByteBuffer.wrap(first));
+        FrameHeader header = FrameHeader.unseal(first, 0, salt);
+        if (header != null && Segments.segmentOf(header.position()) < segment) {
+            return spare;
+        }
+        disk.delete(spare);
+        return null;
     }
 
     private Frame encode(List<JournalRecord> records) {

@@ -10,6 +10,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
 import org.tallystick.storage.device.SealedFile;
+import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.FrameHeader;
 
 /** The last two state files, each named by the frame that it covers. The older is there in case the newer rots. */
@@ -17,12 +18,14 @@ public final class StateFiles {
     private static final NumberedFiles NAMES = new NumberedFiles("state-", 18);
 
     private final Disk disk;
+    private final Spares spares;
     private final ArrayDeque<Long> kept;
 
     /** Recovery must act on the loss that a damaged file implies before it removes the evidence. */
     private final List<Long> damaged = new ArrayList<>();
 
-    public StateFiles(Disk disk) throws IOException {
+    public StateFiles(Disk disk, Spares spares) throws IOException {
+        this.spares = spares;
         this.disk = disk;
         this.kept = new ArrayDeque<>(NAMES.list(disk));
     }
@@ -55,12 +58,12 @@ public final class StateFiles {
     }
 
     void save(StateImage image) throws IOException {
-        var file = new SealedFile(disk, NAMES.name(image.lastFrame().sequence()));
+        var file = new SealedFile(disk, NAMES.name(image.lastFrame().sequence()), spares.take(Spares.Kind.STATE));
         image.writeTo(file);
         file.seal();
         kept.add(image.lastFrame().sequence());
         while (kept.size() > 2) {
-            disk.delete(NAMES.name(kept.removeFirst()));
+            spares.retire(NAMES.name(kept.removeFirst()), Spares.Kind.STATE);
         }
     }
 }
