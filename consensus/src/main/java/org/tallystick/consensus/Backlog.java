@@ -25,6 +25,9 @@ final class Backlog {
 
     /** Since when the first has been first. */
     long since;
+
+    /** True until its first slice is certified. The later ones were partly under way before their turn. */
+    boolean isFresh = true;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Context.NEVER;
     /** When it was last shown to the other replicas for being late. */

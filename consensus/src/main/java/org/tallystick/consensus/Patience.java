@@ -38,14 +38,17 @@ final class Patience {
         micros = context.tuning.minPatienceMicros();
     }
 
-    void onCertified(Partition partition, long waitingSince) {
+    /** @param isTimedFromTheStart false if this replica saw only the end of the slice's way, which flatters the leader */
+    void onCertified(Partition partition, long waitingSince, boolean isTimedFromTheStart) {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
         // Capped, so that one outage does not make the replica patient for long after it.
         long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
-        accusations.onCertified(partition.leader(), took);
+        if (isTimedFromTheStart) {
+            accusations.onCertified(partition.leader(), took);
+        }
     }
 
     void onWaiting(Partition partition, long waitedMicros) {

@@ -148,7 +148,7 @@ final class Peers {
 
     /** A member that asks to rejoin must own up to being unfit, which costs it the partitions that it leads. */
     boolean isRejoining(int member, long boot) {
-        return get(member).boot == boot && !get(member).saysFit && !isRejected(get(member));
+        return get(member).boot == boot && !get(member).saysFit;
     }
 
     void update(boolean remembersItsVotes) {

@@ -15,6 +15,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewViews;
@@ -116,6 +117,11 @@ public final class Replica {
         int sender = inspected.sender();
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
+        if (peers.isRejected(peer)
+                && (inspected.message().lane() == Lane.VIEWS || inspected.message() instanceof HistoryQuery)) {
+            // It is to lead nothing, and gets no work done for it. Its votes still count.
+            return;
+        }
         doubts.raise(inspected);
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
@@ -159,10 +165,12 @@ public final class Replica {
 
     private void onEnvelope(Envelope envelope) {
         int signer = envelope.signer();
+        boolean isHeeded = !peers.isRejected(peers.get(signer));
         for (int i = 0; i < envelope.statements().size(); i++) {
             int index = i;
             switch (envelope.statements().get(i)) {
                 case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
+                case Statement.AskView _, Statement.Report _ when !isHeeded -> {}
                 case Statement.AskView ask ->
                     in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
                 case Statement.Report report ->

@@ -200,6 +200,7 @@ final class Requests {
 
     private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
+        boolean isTimedFromTheStart = backlog.isFresh && isLocal(backlog.first());
         while (!backlog.byFirstSequence.isEmpty()
                 && state.hasPassed(backlog.first().header())) {
             Backlog.Request request = backlog.byFirstSequence.pollFirstEntry().getValue();
@@ -211,7 +212,8 @@ final class Requests {
         if (backlog.byFirstSequence.isEmpty()) {
             partition.backlogs.remove(logged.header().publisher());
         }
-        patience.onCertified(partition, backlog.since);
+        patience.onCertified(partition, backlog.since, isTimedFromTheStart);
+        backlog.isFresh = false;
         backlog.restartTimer(context.now);
     }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.governance.Topic;
@@ -52,12 +54,14 @@ class ShunningTest extends Story {
         return nowMicros() - start;
     }
 
-    @Test
-    void aLeaderThatDragsInsideTheTimeoutLosesEveryPartitionAndStaysOut() {
+    /** The slower one also has its slices shown to all, who see only the end of their wait. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 600})
+    void aLeaderThatDragsInsideTheTimeoutLosesEveryPartitionAndStaysOut(int millis) {
         List<Integer> its = indexesLedBy(NORTH_PORT);
         exchange.network()
                 .delay(
-                        400 * MILLISECOND,
+                        millis * MILLISECOND,
                         (from, _, message) -> from.member() == NORTH_PORT && message instanceof Proposal);
 
         trade(6);
@@ -109,6 +113,19 @@ class ShunningTest extends Story {
                         .mapToInt(relay -> relay.submissions().size())
                         .sum())
                 .isLessThanOrEqualTo(3 * its.size());
+    }
+
+    @Test
+    void aMemberWhoseMessagesFailInspectionLosesItsPartitionsAndItsClients() {
+        List<Integer> its = indexesLedBy(NORTH_PORT);
+        liar(NORTH_PORT, Lie.FORGED_SIGNATURE);
+        victimsAre(CUSTOMS, SOUTH_PORT, EAST_BANK);
+        trade(2);
+
+        assertHappened(Lie.FORGED_SIGNATURE);
+        assertThat(timeToPublishIn(its)).isLessThan(200 * MILLISECOND);
+        assertThat(indexesLedBy(NORTH_PORT)).isEmpty();
+        assertThat(member(NORTH_PORT).status()).contains("CUT_OFF");
     }
 
     @Test
