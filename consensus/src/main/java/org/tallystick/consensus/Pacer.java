@@ -17,6 +17,7 @@ public final class Pacer {
     }
 
     public void spend(long now) {
-        paidUntil = Math.max(paidUntil, now) + intervalMicros;
+        // Pacers of one interval keep one beat. So a proposal and a relay leave together, and wake each peer only once.
+        paidUntil = Math.max(paidUntil, now - Math.floorMod(now, intervalMicros)) + intervalMicros;
     }
 }

@@ -109,8 +109,7 @@ public final class Node implements AutoCloseable {
         RecoveredState recovered = store.recovered();
 
         var replicaThread = new ReplicaThread(statistics, onFailure);
-        PeerLoops peerLoops =
-                own(new PeerLoops(seat.member(), threads.proposals(), threads.requests()), PeerLoops::close);
+        PeerLoops peerLoops = own(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         Transport clientLoops = own(new Transport("clients", threads.clients()), Transport::close);
         var outbound = new OutboundPeers(seat, self, peerLoops, wiring::peerAddress, statistics);
         PeerSender peers = wiring.toPeers(outbound);

@@ -37,26 +37,20 @@ public record NodeConfig(
      * How many threads do each kind of work that can be shared out.
      *
      * @param clients for clients' connections: their signatures, receipts and deliveries
-     * @param proposals for hashing and checking leaders' proposals
-     * @param requests for checking the signatures of relayed slices
+     * @param peers for hashing and checking the proposals and relays that other nodes send
      * @param readers for reading old batches from the disk
      */
-    public record Threads(int clients, int proposals, int requests, int readers) {
+    public record Threads(int clients, int peers, int readers) {
         private static final int MAX = 256;
 
         public static Threads forCores(int cores) {
-            return new Threads(
-                    Math.clamp(cores / 4, 1, 8),
-                    Math.clamp(cores / 8, 1, 3),
-                    Math.clamp(cores / 4, 1, 6),
-                    Math.clamp(cores / 4, 2, 4));
+            return new Threads(Math.clamp(cores / 4, 1, 8), Math.clamp(cores / 4, 1, 6), Math.clamp(cores / 4, 2, 4));
         }
 
         private Threads overriddenBy(Section in) {
             return new Threads(
                     in.integer("clients", 1, MAX, clients),
-                    in.integer("proposals", 1, MAX, proposals),
-                    in.integer("requests", 1, MAX, requests),
+                    in.integer("peers", 1, MAX, peers),
                     in.integer("readers", 1, MAX, readers));
         }
     }

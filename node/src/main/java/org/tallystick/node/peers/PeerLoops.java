@@ -15,16 +15,15 @@ public final class PeerLoops implements AutoCloseable {
     private final Transport views = start("views", 1);
     private final Transport historyOut = start("history-out", 1);
     private final Transport historyIn;
-    private final Transport proposalsIn;
-    private final Transport requestsIn;
+    private final Transport dataIn;
     private final int self;
 
-    public PeerLoops(int self, int proposalThreads, int requestThreads) {
+    public PeerLoops(int self, int dataThreads) {
         this.self = self;
-        proposalsIn = start("proposals-in", proposalThreads);
+        // A peer's proposals and relays come on the same beat, so on one thread they cost one wake-up.
+        dataIn = start("data-in", dataThreads);
         // A node that is catching up gets as history all that it would otherwise get as proposals.
-        historyIn = start("history-in", proposalThreads);
-        requestsIn = start("requests-in", requestThreads);
+        historyIn = start("history-in", dataThreads);
     }
 
     /** Anyone can make a node shake hands, so that happens where a delay does least harm. */
@@ -44,8 +43,7 @@ public final class PeerLoops implements AutoCloseable {
     Loop forReceiving(int sender, Lane lane) {
         List<Loop> loops = switch (lane) {
             case VOTES -> votesIn.loops();
-            case PROPOSALS -> proposalsIn.loops();
-            case REQUESTS -> requestsIn.loops();
+            case PROPOSALS, REQUESTS -> dataIn.loops();
             case VIEWS -> views.loops();
             case HISTORY -> historyIn.loops();
         };
