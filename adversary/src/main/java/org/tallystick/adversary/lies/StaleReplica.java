@@ -2,6 +2,7 @@ package org.tallystick.adversary.lies;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -9,7 +10,9 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** Answers one reader as if nothing had been committed since the fault began. */
 final class StaleReplica {
-    private final Map<Integer, Long> heightsShown = new HashMap<>();
+    /** Every delivery passes through this, lies or not. */
+    private final Long2LongHashMap heightsShown = new Long2LongHashMap(-1);
+
     private final Map<Integer, CertifiedHeader> proofsShown = new HashMap<>();
 
     /** What the reader is sent in place of the truth; null for nothing. */
@@ -23,7 +26,7 @@ final class StaleReplica {
             case ToClient.HeadProof(long id, int partition, var _) ->
                 new ToClient.HeadProof(id, partition, proofsShown.get(partition));
             case ToClient.Located(long id, int partition, long height)
-            when height > heightsShown.getOrDefault(partition, 0L) -> new ToClient.Located(id, partition, 0);
+            when height > shown(partition) -> new ToClient.Located(id, partition, 0);
             case ToClient.Latest latest -> new ToClient.Latest(latest.id(), latest.partition(), null);
             case ToClient.LatestCheckpoint latest ->
                 new ToClient.LatestCheckpoint(latest.id(), latest.partition(), null, null);
@@ -33,7 +36,7 @@ final class StaleReplica {
 
     /** It never shows less than this reader has already been shown, which would give it away. */
     private PartitionHeight asShownBefore(PartitionHeight head) {
-        return new PartitionHeight(head.partition(), heightsShown.getOrDefault(head.partition(), 0L));
+        return new PartitionHeight(head.partition(), shown(head.partition()));
     }
 
     /** Notes what the reader is shown while the member is honest. */
@@ -49,6 +52,10 @@ final class StaleReplica {
     }
 
     void remember(PartitionHeight head) {
-        heightsShown.merge(head.partition(), head.height(), Math::max);
+        heightsShown.put(head.partition(), Math.max(head.height(), shown(head.partition())));
+    }
+
+    private long shown(int partition) {
+        return Math.max(0, heightsShown.get(partition));
     }
 }

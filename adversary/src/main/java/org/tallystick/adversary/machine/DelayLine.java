@@ -9,11 +9,16 @@ public final class DelayLine {
     /** Far more than a sender's window allows. A cable that is full loses what is added. */
     private static final int MAX_WAITING = 200_000;
 
+    /** Every line wakes on the same ticks, so that they share wake-ups. A task is up to this much later than asked. */
+    private static final long TICK_NANOS = 500_000;
+
     private record Waiting(long dueNanos, Runnable task) {}
 
     private final ScheduledExecutorService timer;
     private final long opensNanos;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(2);
+    /** Whether anything waits, for those who ask for every message and must not pay for the lock. */
+    private volatile boolean isBusy;
 
     /** @param setupNanos how long from now until the line starts to carry anything */
     public DelayLine(ScheduledExecutorService timer, long setupNanos) {
@@ -28,7 +33,8 @@ public final class DelayLine {
                 long now = System.nanoTime();
                 long wait = Math.max(0, opensNanos - now) + delayNanos;
                 if (waiting.isEmpty()) {
-                    timer.schedule(this::runDue, wait, TimeUnit.NANOSECONDS);
+                    isBusy = true;
+                    wakeAt(now + wait);
                 }
                 if (waiting.size() < MAX_WAITING) {
                     waiting.add(new Waiting(now + wait, task));
@@ -39,8 +45,8 @@ public final class DelayLine {
         task.run();
     }
 
-    public synchronized boolean isEmpty() {
-        return waiting.isEmpty();
+    public boolean isEmpty() {
+        return !isBusy;
     }
 
     private void runDue() {
@@ -59,11 +65,19 @@ public final class DelayLine {
             synchronized (this) {
                 waiting.removeFirst();
                 if (waiting.isEmpty()) {
+                    isBusy = false;
                     return;
                 }
                 next = waiting.getFirst();
             }
         }
-        timer.schedule(this::runDue, next.dueNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+        wakeAt(next.dueNanos());
+    }
+
+    private void wakeAt(long dueNanos) {
+        timer.schedule(
+                this::runDue,
+                Math.ceilDiv(dueNanos, TICK_NANOS) * TICK_NANOS - System.nanoTime(),
+                TimeUnit.NANOSECONDS);
     }
 }

@@ -39,10 +39,12 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
-public void willRead(List<Part> parts) { disk.willRead(parts); }
+    public void willRead(List<Part> parts) {
+        disk.willRead(parts);
+    }
 
-@Override
-public Reader openBulkReader() {
+    @Override
+    public Reader openBulkReader() {
         return disk.openBulkReader();
     }
 

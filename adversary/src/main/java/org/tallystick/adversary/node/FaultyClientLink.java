@@ -37,7 +37,12 @@ final class FaultyClientLink {
             return;
         }
         ToNode shown = lies.onRequest(request);
-        if (shown != null) {
+        if (shown == null) {
+            return;
+        }
+        if (oneWayNanos == 0) {
+            node.accept(shown);
+        } else {
             inbound.run(oneWayNanos, () -> node.accept(shown));
         }
     }
@@ -54,6 +59,10 @@ final class FaultyClientLink {
     }
 
     private void send(ToClient answer) {
-        outbound.run(oneWayNanos, () -> network.accept(answer));
+        if (oneWayNanos == 0) {
+            network.accept(answer);
+        } else {
+            outbound.run(oneWayNanos, () -> network.accept(answer));
+        }
     }
 }

@@ -36,8 +36,8 @@ final class FaultyPeerLinks implements PeerSender {
                 .boxed()
                 .toList();
         lines = new DelayLine[liar.seat().size()][Lane.values().length];
+        ScheduledExecutorService timer = FaultyWiring.timer("peer-delay");
         for (int peer : peers) {
-            ScheduledExecutorService timer = FaultyWiring.timer("peer-delay-" + peer);
             Arrays.setAll(lines[peer], _ -> new DelayLine(timer, 0));
         }
     }
@@ -68,7 +68,16 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.EQUIVOCATE)
                 && !switches.isOn(Fault.TAMPER)
                 && !switches.isOn(Fault.STRIP_TAGS)
-                && peers.stream().allMatch(peer -> lines[peer][lane.ordinal()].isEmpty());
+                && areEmpty(lane);
+    }
+
+    private boolean areEmpty(Lane lane) {
+        for (int peer : peers) {
+            if (!lines[peer][lane.ordinal()].isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Sends to every peer, past the lies. Returns how many messages that made. */

@@ -38,6 +38,11 @@ public interface Target {
         return 4;
     }
 
+    /** How many messages a second one thread can hand to publishers without falling behind, even on a busy machine. */
+    default int offersPerThreadSecond() {
+        return 50_000;
+    }
+
     /** The members from each of which the whole log is read at the end. */
     default List<Integer> membersToReadBack(Workload workload) {
         return workload.honestMembers();

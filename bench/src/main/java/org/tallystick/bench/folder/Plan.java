@@ -8,7 +8,7 @@ import org.tallystick.bench.workload.WorkloadParser;
  * All that was asked of a run.
  *
  * @param yaml the text of the workload file
- * @param returningProcesses how many of the load processes, the last ones, hold the subscribers that go away and return
+ * @param cohorts in the order in which their load processes are numbered
  * @param hosts where each member runs, or empty if everything runs on one machine
  */
 public record Plan(
@@ -18,10 +18,13 @@ public record Plan(
         double clientScale,
         String target,
         boolean shareVerification,
-        int loadProcesses,
-        int returningProcesses,
+        List<Cohort> cohorts,
         List<String> hosts,
         List<Integer> readBackFrom) {
+
+    public int loadProcesses() {
+        return cohorts.stream().mapToInt(Cohort::processes).sum();
+    }
 
     public Workload workload() {
         return WorkloadParser.parse(yaml).withScales(scale, clientScale);

@@ -27,6 +27,7 @@ final class Driver implements Runnable {
         abstract long run(long nowMicros);
     }
 
+    private static final int LONGEST_NAP_TICKS = 10;
     /** A rough price, in memory, of keeping track of one unanswered message. */
     private static final int OVERHEAD_BYTES = 400;
 
@@ -78,7 +79,7 @@ final class Driver implements Runnable {
                 tasks.add(task);
             }
             if (now < tasks.nextTickMicros()) {
-                LockSupport.parkNanos((tasks.nextTickMicros() - now) * 1000);
+                LockSupport.parkNanos((tasks.nextBusyMicros(LONGEST_NAP_TICKS) - now) * 1000);
             } else {
                 tick();
             }

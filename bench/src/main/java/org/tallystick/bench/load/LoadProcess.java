@@ -36,7 +36,7 @@ public final class LoadProcess {
     private static final int CONNECTING_AT_ONCE = 64;
     private static final Duration CONNECT_PATIENCE = Duration.ofMinutes(2);
     private static final int RECEIPTS_PER_RUN = 20_000;
-    private static final int MESSAGES_PER_DRIVER_SECOND = 50_000;
+    private static final int MAX_DRIVERS = 32;
     private static final long STATUS_MICROS = 250_000;
 
     private final RunFolder folder;
@@ -59,7 +59,7 @@ public final class LoadProcess {
                     "This run's load processes are numbered from 0 to %d.".formatted(plan.loadProcesses() - 1));
         }
         layout = new Layout(plan.workload());
-        share = Share.of(layout, process, plan.loadProcesses(), plan.returningProcesses());
+        share = Share.of(layout, plan.cohorts(), process);
     }
 
     /** @param threads how many the clients share for their network work */
@@ -87,7 +87,7 @@ public final class LoadProcess {
 
             RunClock clock = RunClock.await(folder, layout.workload());
             started.complete(clock);
-            assignDrivers(clock, seen, publishers, subscribers, threads);
+            assignDrivers(clock, seen, publishers, subscribers);
             result = drive(clock, seen);
         }
         Json.write(folder.loadResultFile(process), result);
@@ -123,10 +123,10 @@ public final class LoadProcess {
     }
 
     private void assignDrivers(
-            RunClock clock, Observations seen, List<Publisher> publishers, List<Subscriber> subscribers, int threads) {
+            RunClock clock, Observations seen, List<Publisher> publishers, List<Subscriber> subscribers) {
         double rate =
                 share.publishers().stream().mapToDouble(PublisherPlan::peakRate).sum();
-        int count = Math.clamp((long) Math.ceil(rate / MESSAGES_PER_DRIVER_SECOND), 1, threads);
+        int count = Math.clamp((long) Math.ceil(rate / target.offersPerThreadSecond()), 1, MAX_DRIVERS);
         double messages = layout.streams().stream()
                 .mapToDouble(StreamPlan::expectedMessages)
                 .sum();

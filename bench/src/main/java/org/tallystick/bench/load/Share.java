@@ -3,30 +3,31 @@ package org.tallystick.bench.load;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
 
 /** The clients of one load process. */
 record Share(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
-    /**
-     * Publishers are dealt out busiest first, so that every process gets about the same number and the same load.
-     *
-     * @param returning how many processes, the last ones, are set aside for subscribers that go away. Reading a backlog
-     *     would hold up any live client that shared their threads and heap, which is no fault of the broker's.
-     */
-    static Share of(Layout layout, int process, int processes, int returning) {
-        int live = processes - returning;
-        List<SubscriberPlan> subscribers = layout.subscribers().stream()
-                .filter(subscriber -> returning == 0 || subscriber.isLive() == (process < live))
-                .toList();
-        if (process >= live) {
-            return new Share(List.of(), deal(subscribers, process - live, returning));
+    /** Publishers are dealt out busiest first, so that a cohort's processes get about the same number and load. */
+    static Share of(Layout layout, List<Cohort> cohorts, int process) {
+        int hand = process;
+        for (Cohort cohort : cohorts) {
+            if (hand < cohort.processes()) {
+                List<PublisherPlan> busiestFirst = layout.publishers().stream()
+                        .filter(cohort::holds)
+                        .sorted(Comparator.comparingDouble(PublisherPlan::peakRate)
+                                .reversed())
+                        .toList();
+                List<SubscriberPlan> subscribers =
+                        layout.subscribers().stream().filter(cohort::holds).toList();
+                return new Share(
+                        deal(busiestFirst, hand, cohort.processes()), deal(subscribers, hand, cohort.processes()));
+            }
+            hand -= cohort.processes();
         }
-        List<PublisherPlan> busiestFirst = layout.publishers().stream()
-                .sorted(Comparator.comparingDouble(PublisherPlan::peakRate).reversed())
-                .toList();
-        return new Share(deal(busiestFirst, process, live), deal(subscribers, process, live));
+        throw new IllegalArgumentException("This run has no load process " + process + ".");
     }
 
     private static <T> List<T> deal(List<T> all, int hand, int hands) {

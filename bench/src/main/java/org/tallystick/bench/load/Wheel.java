@@ -26,6 +26,15 @@ final class Wheel {
         return nextTick * TICK_MICROS;
     }
 
+    /** When the next tick with a task comes, or the one after {@code horizon} ticks if that is sooner. */
+    long nextBusyMicros(int horizon) {
+        long tick = nextTick;
+        while (tick < nextTick + horizon && slots[(int) (tick % SLOTS)] == null) {
+            tick++;
+        }
+        return tick * TICK_MICROS;
+    }
+
     /** Moves on by one tick, and returns the first of its chain of tasks. Some may be due only after more turns. */
     Driver.@Nullable Task advance() {
         int slot = (int) (nextTick++ % SLOTS);

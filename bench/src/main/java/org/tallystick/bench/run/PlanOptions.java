@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.broker.Target;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.machine.Machine;
 import org.tallystick.bench.schedule.Layout;
@@ -17,8 +16,6 @@ import picocli.CommandLine.Option;
 final class PlanOptions {
     /** Files that a load process needs for other things than clients. */
     private static final int SPARE_FILES = 500;
-    /** More acknowledgements and deliveries a second than this make one process's garbage collector the limit. */
-    private static final double EVENTS_PER_PROCESS_SECOND = 300_000;
 
     @Option(names = "--scale", paramLabel = "X", description = "Multiplies every rate. Overrides the file's.")
     private @Nullable Double scale;
@@ -45,10 +42,10 @@ final class PlanOptions {
         Workload workload = written.withScales(
                 positive("--scale", scale, written.scale()),
                 positive("--client-scale", clientScale, written.clientScale()));
-        var layout = new Layout(workload);
-        int returning = processesFor(layout, Targets.named(target), false);
-        int needed = returning + Math.max(1, processesFor(layout, Targets.named(target), true));
-        int processes = (int) positive("--load-processes", loadProcesses, needed);
+        long files = Math.max(100, Machine.openFileLimit() - SPARE_FILES);
+        var cohorts =
+                new Cohorts(new Layout(workload), files / Targets.named(target).filesPerClient(), Machine.cores());
+        positive("--load-processes", loadProcesses, 1);
         return new Plan(
                 workloadFile.getFileName().toString().replaceFirst("\\.ya?ml$", ""),
                 yaml,
@@ -56,8 +53,7 @@ final class PlanOptions {
                 workload.clientScale(),
                 target,
                 shareVerification,
-                processes,
-                Math.min(returning, processes - 1),
+                cohorts.choose(loadProcesses),
                 hosts,
                 Targets.named(target).membersToReadBack(workload));
     }
@@ -68,21 +64,5 @@ final class PlanOptions {
             throw new IllegalArgumentException(option + " must be above 0.");
         }
         return value;
-    }
-
-    /** For the clients that are always there, or for the subscribers that go away and return. */
-    private static int processesFor(Layout layout, Target target, boolean live) {
-        long clients = (live ? layout.publishers().size() : 0)
-                + layout.subscribers().stream()
-                        .filter(each -> each.isLive() == live)
-                        .count();
-        long forFiles =
-                Math.ceilDiv(clients * target.filesPerClient(), Math.max(100, Machine.openFileLimit() - SPARE_FILES));
-        double events = layout.streams().stream()
-                .mapToDouble(stream ->
-                        stream.peakRate() * (live ? 1 + stream.liveCopies() : stream.copies() - stream.liveCopies()))
-                .sum();
-        long forRate = Math.min((long) Math.ceil(events / EVENTS_PER_PROCESS_SECOND), Machine.cores() / 4);
-        return (int) Math.min(Math.max(forFiles, forRate), clients);
     }
 }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.bench.Workloads;
+import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Latencies;
@@ -57,8 +58,16 @@ class MergerTest {
     }
 
     private Report run(String stream, String more, Broker broker) throws IOException {
-        var plan =
-                new Plan("<test>", Workloads.yaml(stream, more), 1, 1, "tallystick", false, 1, 0, List.of(), List.of());
+        var plan = new Plan(
+                "<test>",
+                Workloads.yaml(stream, more),
+                1,
+                1,
+                "tallystick",
+                false,
+                List.of(Cohort.everyone(1)),
+                List.of(),
+                List.of());
         var layout = new Layout(plan.workload());
         Json.write(folder.planFile(), plan);
         Json.write(folder.startFile(), new RunFolder.Start(0));

@@ -95,7 +95,12 @@ final class KafkaClients implements Clients {
     public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         var publisher = new KafkaPublisher(
                 KafkaSettings.producer(
-                        cluster, identity, topic.partitions(), partitionBytesPerSecond, options.publisherBufferBytes()),
+                        cluster,
+                        identity,
+                        KafkaSettings.isWide(partitions.size()),
+                        topic.partitions(),
+                        partitionBytesPerSecond,
+                        options.publisherBufferBytes()),
                 topic);
         closers.add(publisher::close);
         return CompletableFuture.supplyAsync(publisher::awaitMetadata, Thread::startVirtualThread);

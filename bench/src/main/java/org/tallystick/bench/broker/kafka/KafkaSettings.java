@@ -23,8 +23,14 @@ record KafkaSettings(Workload workload, boolean syncs) {
     private static final int MAX_BATCH_BYTES = 2 * MIB;
 
     /** Thousands of partitions call for other settings than dozens do. */
+    static boolean isWide(long partitions) {
+        return partitions > 1_000;
+    }
+
     private boolean isWide() {
-        return workload.streams().stream().mapToLong(StreamSpec::partitionCount).sum() > 1_000;
+        return isWide(workload.streams().stream()
+                .mapToLong(StreamSpec::partitionCount)
+                .sum());
     }
 
     List<String> jvmOptions() {
@@ -58,7 +64,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("message.max.bytes", MAX_BATCH_BYTES);
         settings.put("replica.fetch.max.bytes", MAX_BATCH_BYTES);
         settings.put("log.index.size.max.bytes", MIB);
-        settings.put("num.replica.fetchers", isWide() ? 8 : 2);
+        settings.put("num.replica.fetchers", isWide() ? (syncs ? 16 : 4) : 2);
         settings.put("socket.listen.backlog.size", 4096);
         // Kafka deletes whole segments. With thousands of partitions, several segments each would exceed the open
         // files.
@@ -90,6 +96,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
     static Map<String, Object> producer(
             KafkaCluster cluster,
             Clients.Identity who,
+            boolean isWide,
             int partitions,
             double partitionBytesPerSecond,
             int bufferBytes) {
@@ -100,7 +107,8 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("value.serializer", ByteArraySerializer.class);
         settings.put("acks", "all");
         settings.put("enable.idempotence", true);
-        settings.put("linger.ms", 5);
+        // Over thousands of partitions it is requests that saturate the brokers, so fewer of them are faster.
+        settings.put("linger.ms", isWide ? 40 : 5);
         settings.put("max.in.flight.requests.per.connection", 1);
         settings.put("max.request.size", MAX_BATCH_BYTES);
         settings.put("batch.size", batchBytes);

@@ -60,6 +60,12 @@ public final class KafkaTarget implements Target {
         return 16;
     }
 
+    /** The caller does much of a producer's work, and competes for a processor with every producer's own thread. */
+    @Override
+    public int offersPerThreadSecond() {
+        return 2_500;
+    }
+
     /** Consumers read from leaders, whichever broker they ask first, so one reading is all there is. */
     @Override
     public List<Integer> membersToReadBack(Workload workload) {
