@@ -31,6 +31,9 @@ class RebuildTest {
     private static final int LIAR = 5;
     private static final int DYING = 6;
 
+    /** So many of the values that rot lie in a history file, and the others in the journal. */
+    private static final int ARCHIVED = 4;
+
     /** It fetches one of these for each round trip, and is far away, so on any machine the rebuild takes seconds. */
     private static final int LARGE_BATCHES = 40;
 
@@ -120,23 +123,33 @@ class RebuildTest {
             var archivist = trial.publisherAt(0);
             var values = new ArrayList<byte[]>();
             for (TopicPartition partition : partitions) {
+                if (values.size() == ARCHIVED) {
+                    // A clean stop moves the journal into a history file.
+                    awaitStored(trial, partitions);
+                    trial.exchange.local().node(REBUILDER).stop();
+                    trial.exchange.local().node(REBUILDER).start();
+                    awaitVoting(trial);
+                }
                 values.add(archivist.randomBytes(100));
                 Wait.on(archivist
                         .send(partition, OutgoingMessage.of("archive", values.getLast()))
                         .receipt());
                 Wait.on(archivist.send(partition).receipt());
             }
-            try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER))
-                    .fromStart(partitions)) {
-                reader.awaitOffsets(trial.acknowledgedEnds());
-            }
+            awaitStored(trial, partitions);
 
             // Member 1 is the first that it asks, and member 2 the second.
             trial.during(
                     trial.begin(Fault.PAUSE, 1),
                     () -> trial.during(trial.begin(Fault.TAMPER, 2), () -> {
-                        values.forEach(value -> Wait.until(
-                                "the value was on the disk", () -> rot(trial.exchange.dataFolder(REBUILDER), value)));
+                        Path data = trial.exchange.dataFolder(REBUILDER);
+                        values.subList(0, ARCHIVED)
+                                .forEach(value -> assertThat(rot(data, "history-", value))
+                                        .as("a history file had the value")
+                                        .isTrue());
+                        values.subList(ARCHIVED, values.size())
+                                .forEach(value ->
+                                        Wait.until("the value was in the journal", () -> rot(data, "journal-", value)));
                         long rounds = counter(awaitStatus(trial, "answered", _ -> true), "scrub.rounds");
                         awaitStatus(
                                 trial,
@@ -153,12 +166,19 @@ class RebuildTest {
         }
     }
 
-    /** Flips a bit in each copy of the value, under the running node. Returns whether it found one. */
-    private static boolean rot(Path data, byte[] value) {
+    private static void awaitStored(Trial trial, List<TopicPartition> partitions) throws Exception {
+        try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER))
+                .fromStart(partitions)) {
+            reader.awaitOffsets(trial.acknowledgedEnds());
+        }
+    }
+
+    /** Flips a bit in each copy of the value in files of one kind, under the running node. Returns whether it found one. */
+    private static boolean rot(Path data, String kind, byte[] value) {
         String wanted = new String(value, StandardCharsets.ISO_8859_1);
         boolean isFound = false;
         try (Stream<Path> files = Files.list(data)) {
-            for (Path file : files.filter(path -> path.getFileName().toString().matches("(journal|history)-.*"))
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith(kind))
                     .toList()) {
                 String content = Files.readString(file, StandardCharsets.ISO_8859_1);
                 try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
