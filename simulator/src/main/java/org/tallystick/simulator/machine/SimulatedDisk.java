@@ -139,7 +139,9 @@ final class SimulatedDisk implements Disk {
     long sizeBytes(String namePrefix) {
         return files.entrySet().stream()
                 .filter(file -> file.getKey().startsWith(namePrefix))
-                .mapToLong(file -> file.getValue().size())
+                .map(Map.Entry::getValue)
+                .distinct()
+                .mapToLong(SimulatedFile::size)
                 .sum();
     }
 

@@ -83,7 +83,7 @@ public final class Archive {
                 span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping);
         var toCopy = new ArrayList<>(arrivals);
         if (!staying.isEmpty() && KeptSegments.keep(disk, spares, nextFile, span)) {
-            adopt(Filing.writePlaces(newFile(), staying, span));
+            adopt(Filing.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
             Set<Arrival> done = Collections.newSetFromMap(new IdentityHashMap<>());
             done.addAll(staying);
             toCopy.removeIf(done::contains);

@@ -74,11 +74,11 @@ final class Filing {
             file.add(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
             lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
         }
-        return file.seal(lifetime);
+        return file.seal(lifetime, 0);
     }
 
     /** Writes a file whose blocks point into segments that were kept for it. */
-    static HistoryFile writePlaces(HistoryFile.Writer file, List<Arrival> contents, JournalSpan span)
+    static HistoryFile writePlaces(HistoryFile.Writer file, List<Arrival> contents, JournalSpan span, long keptBytes)
             throws IOException {
         var bytes = new ByteWriter();
         var lifetime = Lifetime.NONE;
@@ -88,7 +88,7 @@ final class Filing {
             file.addScattered(arrival.start(), arrival.batchCount(), arrival.batchBytes(), bytes);
             lifetime = lifetime.orLater(Lifetime.of(arrival.lastTimeMillis(), arrival.retention()));
         }
-        return file.seal(lifetime);
+        return file.seal(lifetime, keptBytes);
     }
 
     private static void encode(Arrival arrival, JournalCopier journal, ByteWriter out) throws IOException {

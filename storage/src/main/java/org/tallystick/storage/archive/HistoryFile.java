@@ -11,14 +11,19 @@ import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
 import org.tallystick.storage.device.SealedFile;
 
-/** A history file's directory, which is its footer. The index can be rebuilt from these. */
-record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
+/**
+ * A history file's directory, which is its footer. The index can be rebuilt from these.
+ *
+ * @param keptBytes the size of its {@link KeptSegments}
+ */
+record HistoryFile(long number, Lifetime lifetime, long keptBytes, List<BlockEntry> blocks) {
     static final NumberedFiles NAMES = new NumberedFiles("history-", 12);
 
     static HistoryFile read(Disk disk, long number) throws IOException {
         HistoryFile file = ByteReader.decode(
                 SealedFile.readFooter(disk, NAMES.name(number)),
-                in -> new HistoryFile(number, Lifetime.read(in), in.list(Integer.MAX_VALUE, BlockEntry::read)));
+                in -> new HistoryFile(
+                        number, Lifetime.read(in), in.u64(), in.list(Integer.MAX_VALUE, BlockEntry::read)));
         MalformedException.require(
                 file.blocks.stream().allMatch(block -> block.file() == number), "the file has been renamed");
         return file;
@@ -44,13 +49,13 @@ record HistoryFile(long number, Lifetime lifetime, List<BlockEntry> blocks) {
             file.append(places);
         }
 
-        HistoryFile seal(Lifetime lifetime) throws IOException {
-            file.appendToFooter(out -> out.put(lifetime).u32(blocks.size()));
+        HistoryFile seal(Lifetime lifetime, long keptBytes) throws IOException {
+            file.appendToFooter(out -> out.put(lifetime).i64(keptBytes).u32(blocks.size()));
             for (BlockEntry block : blocks) {
                 file.appendToFooter(block);
             }
             file.seal();
-            return new HistoryFile(number, lifetime, blocks);
+            return new HistoryFile(number, lifetime, keptBytes, blocks);
         }
     }
 }

@@ -6,7 +6,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
 /** Just enough about a history file to tell how much of it is still needed. */
-record Inventory(long file, Lifetime lifetime, List<Item> items) implements Encodable {
+record Inventory(long file, Lifetime lifetime, long keptBytes, List<Item> items) implements Encodable {
     record Item(int partition, long lastHeight, int batchCount, int length) implements Encodable {
         long firstHeight() {
             return lastHeight - batchCount + 1;
@@ -18,10 +18,16 @@ record Inventory(long file, Lifetime lifetime, List<Item> items) implements Enco
         }
     }
 
+    /** What deleting the file would free. */
+    long bytes() {
+        return Math.max(keptBytes, items.stream().mapToLong(Item::length).sum());
+    }
+
     static Inventory of(HistoryFile file) {
         return new Inventory(
                 file.number(),
                 file.lifetime(),
+                file.keptBytes(),
                 file.blocks().stream()
                         .map(block -> new Item(
                                 block.partition(), block.lastHeight(), block.batchCount(), block.storedBytes()))
@@ -32,11 +38,12 @@ record Inventory(long file, Lifetime lifetime, List<Item> items) implements Enco
         return new Inventory(
                 in.u64(),
                 Lifetime.read(in),
+                in.u64(),
                 in.list(Integer.MAX_VALUE, _ -> new Item(in.u32(), in.u64(), in.u16(), in.u32())));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(file).put(lifetime).list(items);
+        out.i64(file).put(lifetime).i64(keptBytes).list(items);
     }
 }

@@ -67,6 +67,16 @@ final class KeptSegments {
         return true;
     }
 
+    /** The last segment is still growing, so it counts as no smaller than the first. */
+    static long bytesIn(Disk disk, JournalSpan span) throws IOException {
+        long bytes =
+                Math.max(disk.size(Segments.name(span.firstSegment())), disk.size(Segments.name(span.lastSegment())));
+        for (int segment = span.firstSegment(); segment < span.lastSegment(); segment++) {
+            bytes += disk.size(Segments.name(segment));
+        }
+        return bytes;
+    }
+
     /** The file itself must be gone for good. What a crash leaves is for {@link #deleteOrphans}. */
     static void retire(Disk disk, Spares spares, long file) throws IOException {
         for (int index = 0; disk.exists(name(file, index)); index++) {

@@ -29,6 +29,9 @@ final class Reclaimer {
     private final Cutter cutter;
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
+    private long newsAtLastRun = -1;
+    private boolean isTrimming;
+    private boolean hasPutOff;
     private long newsAtLapStart;
     private long newsSeenEverywhere = -1;
 
@@ -46,6 +49,10 @@ final class Reclaimer {
         if (news == newsSeenEverywhere) {
             return;
         }
+        // On a node that falls idle the store's clock stops, so waiting for a file to expire must not last for ever.
+        isTrimming = news != newsAtLastRun;
+        newsAtLastRun = news;
+        hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
         // Age takes the files that are due first. Size, and a jump to a peer's trim point, may take any.
         ArchiveIndex.FileKey afterDue = sweep(ArchiveIndex.FileKey.FIRST, trimmed);
         if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
@@ -53,7 +60,7 @@ final class Reclaimer {
             newsAtLapStart = news;
         }
         roving = roving.equals(ArchiveIndex.FileKey.FIRST) ? roving : sweep(roving, trimmed);
-        if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
+        if (roving.equals(ArchiveIndex.FileKey.FIRST) && !hasPutOff) {
             newsSeenEverywhere = newsAtLapStart;
         }
     }
@@ -84,15 +91,18 @@ final class Reclaimer {
                 .toList();
         if (!needed.isEmpty()) {
             long now = trimmed.newestMillis();
-            if (file.lifetime().isExpiringAt(now)) {
+            if (isTrimming && file.lifetime().isExpiringAt(now)) {
+                hasPutOff = true;
                 return false;
             }
             int worthMovingAt = now < file.lifetime().dyingFromMillis() ? 2 : 16;
             Map<Inventory.Item, Suffix> suffixes = cutter.cutToFit(
-                            key.file(), needed, bytes(file.items()) / worthMovingAt, trimmed)
+                            key.file(), needed, file.bytes() / worthMovingAt, trimmed)
                     .orElse(null);
             if (suffixes == null
-                    || (suffixes.isEmpty() && needed.size() == file.items().size())
+                    || (suffixes.isEmpty()
+                            && file.keptBytes() == 0
+                            && needed.size() == file.items().size())
                     || !move(key.file(), needed, suffixes, file.lifetime())) {
                 return false;
             }
@@ -148,7 +158,7 @@ final class Reclaimer {
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
         }
-        archive.adopt(file.seal(lifetime));
+        archive.adopt(file.seal(lifetime, 0));
         return true;
     }
 
@@ -162,9 +172,5 @@ final class Reclaimer {
 
     private boolean exists(long file) {
         return disk.exists(HistoryFile.NAMES.name(file));
-    }
-
-    private static long bytes(List<Inventory.Item> blocks) {
-        return blocks.stream().mapToLong(Inventory.Item::length).sum();
     }
 }
