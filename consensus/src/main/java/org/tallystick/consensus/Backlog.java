@@ -2,22 +2,28 @@ package org.tallystick.consensus;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 
 /** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
 final class Backlog {
-    /**
-     * @param origin the member whose allowance it counts against: this one for a local client's
-     * @param isSigned true if this node has checked the signature, and not only its own tag
-     */
-    record Request(Submission submission, int origin, boolean isSigned) {
+    /** @param origin the member whose allowance it counts against: this one for a local client's */
+    record Request(Authentic slice, int origin) {
+        Submission submission() {
+            return slice.submission();
+        }
+
+        boolean isSigned() {
+            return slice.isSigned();
+        }
+
         int issuer() {
             return header().publisher().app().member();
         }
 
         SliceHeader header() {
-            return submission.header();
+            return submission().header();
         }
     }
 

@@ -104,10 +104,10 @@ final class Deadlines {
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
                 chase(partition, backlog, waited, allowed);
-                // A tag convinces nobody else, so an honest leader may have had to drop an unchecked slice. Those that
-                // are shown it check its signature, and they are enough to replace a leader.
-                isOverdue |= isLeaderDown
-                        || (waited >= 2 * allowed && backlog.first().isSigned());
+                // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
+                isOverdue = isOverdue
+                        || isLeaderDown
+                        || (waited >= 2 * allowed && backlog.first().slice().provesSigned());
             } else if (waited >= 2 * allowed) {
                 requests.giveUp(partition, backlog);
                 backlogs.remove();

@@ -47,7 +47,7 @@ final class Requests {
 
     /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
     void add(Authentic slice, int origin) {
-        add(new Backlog.Request(slice.submission(), origin, slice.isSigned()));
+        add(new Backlog.Request(slice, origin));
     }
 
     private void add(Backlog.Request request) {
@@ -80,11 +80,7 @@ final class Requests {
         SliceHeader header = request.header();
         Backlog backlog = partition.backlogs.get(header.publisher());
         Backlog.Request rival = backlog == null ? null : backlog.byFirstSequence.get(header.firstSequence());
-        if (backlog != null && rival != null && !replaces(request, rival)) {
-            if (request.isSigned() && !rival.isSigned() && isSameSlice(request, rival)) {
-                backlog.byFirstSequence.put(
-                        header.firstSequence(), new Backlog.Request(rival.submission(), rival.origin(), true));
-            }
+        if (rival != null && !replaces(request, rival)) {
             return;
         }
         boolean isNext = isNext(partition, request);
@@ -116,17 +112,12 @@ final class Requests {
         if (bySession != 0) {
             return bySession > 0;
         }
+        boolean isSame =
+                rival.slice().learnFrom(request.slice()) && request.slice().learnFrom(rival.slice());
         if (isLocal(request) != isLocal(rival)) {
             return isLocal(request);
         }
-        return request.isSigned() && !rival.isSigned() && !isSameSlice(request, rival);
-    }
-
-    private static boolean isSameSlice(Backlog.Request one, Backlog.Request other) {
-        return one.submission()
-                .slice()
-                .digest()
-                .equals(other.submission().slice().digest());
+        return !isSame && request.isSigned() && !rival.isSigned();
     }
 
     private void keepEarly(Backlog.Request request) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -68,6 +69,17 @@ class TagsTest extends Story {
 
         assertThat(doubts).isNotEmpty();
         assertNobodyIsBlamed();
+    }
+
+    /** Replicas in different views once left each other with no late copy, and so with no right to complain. */
+    @Test
+    void aReplicaThatIsShownNoLateCopyChecksItsOwnAndBlames() {
+        publishAndWait("first");
+        exchange.network().block((_, _, message) -> message instanceof Relay);
+
+        publish("never relayed");
+
+        exchange.runUntil(() -> asks.get(CUSTOMS).stream().anyMatch(Statement.AskView::blames));
     }
 
     @Test

@@ -2,12 +2,17 @@ package org.tallystick.consensus.inspect;
 
 import org.tallystick.ledger.log.Submission;
 
-/** A slice that this node knows to come from its publisher. Only the {@link Inspector} makes one. */
+/**
+ * A slice that this node knows to come from its publisher. Only the {@link Inspector} makes one. It belongs to one thread
+ * at a time.
+ */
 public final class Authentic {
+    private final Publishers checker;
     private final Submission submission;
-    private final boolean isSigned;
+    private boolean isSigned;
 
-    Authentic(Submission submission, boolean isSigned) {
+    Authentic(Publishers checker, Submission submission, boolean isSigned) {
+        this.checker = checker;
         this.submission = submission;
         this.isSigned = isSigned;
     }
@@ -19,5 +24,19 @@ public final class Authentic {
     /** True if the signature was checked, so that every honest member will accept it. A tag convinces this node alone. */
     public boolean isSigned() {
         return isSigned;
+    }
+
+    /** Checks the signature now if need be, unless its member's apps have had their few checks for the moment. */
+    public boolean provesSigned() {
+        isSigned = isSigned || checker.tryCheckSignature(submission);
+        return isSigned;
+    }
+
+    /** Takes over what was found out about another copy. Returns false if that is not the same slice. */
+    public boolean learnFrom(Authentic copy) {
+        boolean isSame =
+                submission.slice().digest().equals(copy.submission.slice().digest());
+        isSigned |= isSame && copy.isSigned;
+        return isSame;
     }
 }

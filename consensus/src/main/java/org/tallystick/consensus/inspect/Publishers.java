@@ -39,11 +39,15 @@ final class Publishers {
     /** A member's apps may take about a twentieth of a core with slices that lack this node's tag. */
     private static final int UNTAGGED_PER_SECOND = 1_000;
 
+    /** These run on the replica's thread. Each is enough to judge one partition's leader. */
+    private static final int LATE_CHECKS_PER_SECOND = 50;
+
     private final Seat seat;
     private final KnownApps apps;
     private final LongSupplier clockMicros;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final Budgets untaggedByIssuer;
+    private final Budgets lateChecksByIssuer;
     private final AtomicLongArray suspectedUntil;
     private final LongAdder signatureChecks = new LongAdder();
 
@@ -52,6 +56,7 @@ final class Publishers {
         this.apps = apps;
         this.clockMicros = clockMicros;
         untaggedByIssuer = new Budgets(seat.size(), UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND, clockMicros);
+        lateChecksByIssuer = new Budgets(seat.size(), LATE_CHECKS_PER_SECOND, LATE_CHECKS_PER_SECOND / 2, clockMicros);
         suspectedUntil = new AtomicLongArray(seat.size());
         for (int member = 0; member < seat.size(); member++) {
             suspectedUntil.set(member, UNSUSPECTED);
@@ -73,7 +78,7 @@ final class Publishers {
         }
         boolean isTagged = app.hasTagged(slice.digest(), admission, seat.member());
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
-            return new Authentic(submission, false);
+            return new Authentic(this, submission, false);
         }
         if (!isTagged && !untaggedByIssuer.tryTake(app.issuer)) {
             return null;
@@ -83,7 +88,8 @@ final class Publishers {
             return null;
         }
         // Without tags, every other replica has to check the signature too.
-        return new Authentic(topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, true);
+        return new Authentic(
+                this, topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, true);
     }
 
     /** True if every slice is vouched for by its tag, and nothing in the message calls for a publisher's signature. */
@@ -128,15 +134,15 @@ final class Publishers {
         var slices = new ArrayList<Authentic>(relay.submissions().size());
         for (Submission submission : relay.submissions()) {
             if (tagsSuffice) {
-                slices.add(new Authentic(submission, false));
+                slices.add(new Authentic(this, submission, false));
                 continue;
             }
             Slice slice = submission.slice();
             App app = appOf(slice, submission.admission());
             if (!relay.isLate() && !suspects(app.issuer) && isVouchedByTag(app, slice, submission.admission())) {
-                slices.add(new Authentic(submission, false));
+                slices.add(new Authentic(this, submission, false));
             } else if (isSignedOrDoubt(app, slice, submission.admission(), result)) {
-                slices.add(new Authentic(submission, true));
+                slices.add(new Authentic(this, submission, true));
             }
         }
         result.slices = slices;
@@ -173,6 +179,16 @@ final class Publishers {
         check(!isSigned(app, doubt.header(), doubt.authorship()), "a doubted slice is well signed");
         suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
         return true;
+    }
+
+    /** For a slice that was taken on its tag. */
+    boolean tryCheckSignature(Submission submission) {
+        SliceHeader header = submission.header();
+        if (!lateChecksByIssuer.tryTake(header.publisher().app().member())) {
+            return false;
+        }
+        App app = apps.find(header.publisher(), submission.admission());
+        return app != null && isSigned(app, header, submission.slice().authorship());
     }
 
     boolean suspects(int member) {
