@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ final class Door {
 
     private final Shard shard;
     private final long maxWaitingBytes;
-    private final UsualDelay usualDelay = new UsualDelay();
+    private final UsualDelay usualDelay;
     /** Connections whose next slice is within their share. They take turns. */
     private final ArrayDeque<Intake> ordinaryQueue = new ArrayDeque<>();
     /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */
@@ -47,9 +48,12 @@ final class Door {
 
     private boolean isTickSet;
 
-    Door(Shard shard, int shardCount, boolean isForGuests) {
+    /** @param main null for the door of the node's own member, and otherwise that door */
+    Door(Shard shard, int shardCount, @Nullable Door main) {
         this.shard = shard;
-        int parts = shardCount * (isForGuests ? GUEST_DIVISOR : 1);
+        // Guests tend to arrive in the middle of trouble, and would take its delay for the usual one.
+        usualDelay = new UsualDelay(main == null ? null : main.usualDelay);
+        int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
         ordinary = new Window(ORDINARY_FLOOR_BYTES_PER_NODE / parts, ORDINARY_SLACK_MICROS, usualDelay);
         bulk = new Window(BULK_FLOOR_BYTES_PER_NODE / parts, BULK_SLACK_MICROS, usualDelay);
         maxWaitingBytes = MAX_WAITING_BYTES_PER_NODE / parts;

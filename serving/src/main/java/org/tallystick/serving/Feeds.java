@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's subscriptions by partition. The stored log always trails a busy partition, so a subscriber that read only
- * from it would never reach the head. While one is behind, the partition's latest announcements are therefore kept, and
+ * from it would never reach the head. Once one that is behind has come near, the partition's latest announcements are therefore kept, and
  * it crosses over to them. They are only a cache: what is evicted is read from the disk.
  */
 final class Feeds {
     /** What an announcement holds on the heap besides its batches' bytes. */
     private static final int OVERHEAD_BYTES = 2048;
+    /** One that is further behind will find these announcements on the disk. Keeping them would only burden the collector. */
+    private static final int CROSSING_BATCHES = 2 * SessionReads.NEAR_HEAD_BATCHES;
 
     private static final class Feed {
         final List<Subscription> subscriptions = new ArrayList<>(1);
@@ -69,11 +71,14 @@ final class Feeds {
     /** Only for a partition that has subscribers. */
     void onCertified(Announcement announcement) {
         Feed feed = existing(announcement.partition);
-        boolean allHaveIt = true;
+        boolean isWantedSoon = false;
         for (Subscription subscription : feed.subscriptions) {
-            allHaveIt &= subscription.owner.offer(subscription, announcement);
+            if (!subscription.owner.offer(subscription, announcement)) {
+                subscription.hasComeNear |= announcement.firstHeight - subscription.height <= CROSSING_BATCHES;
+                isWantedSoon |= subscription.hasComeNear;
+            }
         }
-        if (!allHaveIt) {
+        if (isWantedSoon) {
             keep(feed, announcement);
         } else if (recentBytes > 0) {
             forgetRecent(feed);

@@ -56,13 +56,13 @@ final class LogReader {
 
     private Found rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
         long storedHeight = history.height(partition);
-        EncodedRange range = history.readEncoded(partition, height, untilHeight, softLimitBytes)
+        EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
                 .orElse(null);
         if (range == null) {
             return new Found.Gone(trimCovering(partition, height + 1));
         }
         rangeBytes += range.bytes().length;
-        var delivery = new Delivery(new Reply(prefix, range), range.lastHeight(), range.sizeBytes());
+        var delivery = new Delivery(new Reply(range), range.lastHeight(), range.sizeBytes());
         return new Found.Range(delivery, range.lastHeight() < storedHeight);
     }
 

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -23,13 +22,9 @@ public final class Reply {
     }
 
     /** A message that ends in a stored range, which the node need not decode. */
-    Reply(Encodable prefix, EncodedRange range) {
-        byte[] start = prefix.encode();
+    Reply(EncodedRange range) {
         message = null;
-        bytes = new ByteWriter(start.length + range.bytes().length)
-                .raw(start)
-                .raw(range.bytes())
-                .array();
+        bytes = range.bytes();
     }
 
     /** It may have to be decoded, so send {@link #bytes} where that will do. */

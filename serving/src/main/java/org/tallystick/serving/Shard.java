@@ -71,7 +71,8 @@ public final class Shard {
         this.unread = new Unread(shardCount);
         this.acknowledgements = new Acknowledgements(counters);
         this.doors = new Door[seat.size()];
-        Arrays.setAll(doors, member -> new Door(this, shardCount, member != seat.member()));
+        var main = new Door(this, shardCount, null);
+        Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);

@@ -10,6 +10,9 @@ final class Subscription {
     /** It is in its owner's queue, or a read for it is under way. */
     boolean isCatchingUp;
 
+    /** It has been close enough to the head to cross over to announcements. */
+    boolean hasComeNear;
+
     boolean isEnded;
     /** Its place in its feed's list, so that it can leave a long one at once. */
     int indexInFeed;

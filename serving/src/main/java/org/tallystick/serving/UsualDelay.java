@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How long a slice takes from this node's door to its certificate when nothing queues: the lowest mean of any short
  * interval in the last minute or two. It is a few milliseconds in one building and over a hundred across a continent.
@@ -10,6 +12,7 @@ final class UsualDelay {
     /** The door keeps its own queue well under this many times the usual delay, so a longer one has another cause. */
     private static final int BEYOND_DOUBT = 4;
 
+    private final @Nullable UsualDelay ceiling;
     private long intervalStartMicros;
     private long totalMicros;
     private int samples;
@@ -18,10 +21,19 @@ final class UsualDelay {
     private long lowestMicros = Long.MAX_VALUE;
     private long lowestBeforeMicros = Long.MAX_VALUE;
 
+    /** @param ceiling an estimate that this one may fall below but not exceed, because it rests on more */
+    UsualDelay(@Nullable UsualDelay ceiling) {
+        this.ceiling = ceiling;
+    }
+
     /** 0 until it is known. */
     long micros() {
-        long lowest = Math.min(lowestMicros, lowestBeforeMicros);
+        long lowest = ceiling == null ? lowest() : Math.min(lowest(), ceiling.lowest());
         return lowest == Long.MAX_VALUE ? 0 : lowest;
+    }
+
+    private long lowest() {
+        return Math.min(lowestMicros, lowestBeforeMicros);
     }
 
     /** @param isCrowded whether slices wait at the door */

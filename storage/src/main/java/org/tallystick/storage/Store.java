@@ -18,6 +18,7 @@ import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Limits;
@@ -239,8 +240,9 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
-    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return ranges.readEncoded(partition, afterHeight, untilHeight, softLimitBytes);
+    public Optional<EncodedRange> readEncoded(
+            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return ranges.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
     }
 
     @Override

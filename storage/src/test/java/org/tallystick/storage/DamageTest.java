@@ -249,12 +249,13 @@ class DamageTest {
     }
 
     private void assertEveryFlipIsCaughtOrHarmless(Store store, String file, int bytes, int share) throws IOException {
-        byte[] good = store.readEncoded(1, 0, 1, 1).orElseThrow().bytes();
+        byte[] good = store.readEncoded(_ -> {}, 1, 0, 1, 1).orElseThrow().bytes();
         int caught = 0;
         for (int position = 0; position < bytes; position++) {
             machine.disk.flipBit(file, position);
             try {
-                assertThat(store.readEncoded(1, 0, 1, 1).orElseThrow().bytes()).isEqualTo(good);
+                assertThat(store.readEncoded(_ -> {}, 1, 0, 1, 1).orElseThrow().bytes())
+                        .isEqualTo(good);
             } catch (DamagedHistoryException e) {
                 caught++;
             }

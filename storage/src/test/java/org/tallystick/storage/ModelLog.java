@@ -157,7 +157,7 @@ final class ModelLog {
                 .isEqualTo(
                         Model.hashes(kept.subList(from, from + range.batches().size())));
         assertThat(range.certificate()).isEqualTo(certificates.get(range.last().height()));
-        EncodedRange encoded = history.readEncoded(partition, first.height() - 1, Long.MAX_VALUE, softLimit)
+        EncodedRange encoded = history.readEncoded(_ -> {}, partition, first.height() - 1, Long.MAX_VALUE, softLimit)
                 .orElseThrow();
         assertThat(Arrays.equals(encoded.bytes(), range.encode())).isTrue();
         assertThat(encoded.lastHeight()).isEqualTo(range.last().height());

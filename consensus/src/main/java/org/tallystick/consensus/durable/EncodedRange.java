@@ -1,18 +1,22 @@
 package org.tallystick.consensus.durable;
 
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
- * A {@link CertifiedRange} in its byte form.
+ * A {@link CertifiedRange} in its byte form, after a prefix of the reader's choice, which saves copying it into a message.
  *
  * @param sizeBytes the size of its batches, as {@link CertifiedRange#sizeBytes} gives it
  */
 public record EncodedRange(byte[] bytes, long lastHeight, int sizeBytes) {
-    public static EncodedRange of(CertifiedRange range) {
+    public static EncodedRange of(Encodable prefix, CertifiedRange range) {
         int sizeBytes = range.sizeBytes();
-        byte[] bytes = new ByteWriter(sizeBytes + 2 * Limits.KIB).put(range).toArray();
+        byte[] bytes = new ByteWriter(sizeBytes + 2 * Limits.KIB)
+                .put(prefix)
+                .put(range)
+                .toArray();
         return new EncodedRange(bytes, range.last().height(), sizeBytes);
     }
 }

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Optional;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -25,8 +26,9 @@ public interface History {
      * Like {@link #read}, for a range that is only passed on: a store can copy checksummed bytes without decoding and
      * hashing them. It should end no later than the first certificate at or above {@code untilHeight}.
      */
-    default Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return read(partition, afterHeight, softLimitBytes).map(EncodedRange::of);
+    default Optional<EncodedRange> readEncoded(
+            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return read(partition, afterHeight, softLimitBytes).map(range -> EncodedRange.of(prefix, range));
     }
 
     /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
@@ -36,12 +37,16 @@ public final class Ranges {
         }
     }
 
-    public Optional<EncodedRange> readEncoded(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+    public Optional<EncodedRange> readEncoded(
+            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
         return gather(partition, afterHeight, untilHeight, softLimitBytes).map(piece -> {
             int batchBytes = piece.batchBytes();
-            var out = new ByteWriter(
-                    Integer.BYTES + batchBytes + piece.certificate().remaining());
-            piece.writeTo(out.u32(piece.batches().size()));
+            byte[] start = prefix.encode();
+            var out = new ByteWriter(start.length
+                    + Integer.BYTES
+                    + batchBytes
+                    + piece.certificate().remaining());
+            piece.writeTo(out.raw(start).u32(piece.batches().size()));
             return new EncodedRange(out.array(), afterHeight + piece.batches().size(), batchBytes);
         });
     }
