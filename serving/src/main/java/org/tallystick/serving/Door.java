@@ -1,9 +1,9 @@
 package org.tallystick.serving;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
 /**

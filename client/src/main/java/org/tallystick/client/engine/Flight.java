@@ -30,6 +30,8 @@ final class Flight extends Line.Item<Flight> {
 
     long waitingSinceMicros;
 
+    long cutAtMicros;
+
     /** The proof that it is logged, kept until the slices before it have theirs. */
     ToClient.@Nullable Logged logged;
 

@@ -26,9 +26,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** One publisher's traffic to one group: it cuts and signs requests, and sends them until there is proof. */
 final class Outbox implements Traffic {
-    /** What a node holds for one publisher before it says that it is busy. */
-    private static final int MAX_IN_FLIGHT_BYTES = 4 * Limits.MIB;
-
     private static final int MAX_REQUEST_BYTES = Limits.MIB;
 
     private static final long FIRST_HOLD_MICROS = 10 * Agenda.MILLIS;
@@ -56,6 +53,7 @@ final class Outbox implements Traffic {
     private final Lateness lateness;
     private final Pace pace = new Pace();
     private final Congestion congestion = new Congestion();
+    private final SendWindow window = new SendWindow();
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
@@ -134,12 +132,13 @@ final class Outbox implements Traffic {
         var fresh = new ArrayList<Flight>(1);
         for (Lane lane; (lane = ready.first()) != null && !congestion.holdsBack(flights.size(), context.now()); ) {
             int neededBytes = lane.nextCostBytes();
-            if (neededBytes > MAX_IN_FLIGHT_BYTES - inFlightBytes) {
+            if (inFlightBytes >= window.bytes() || neededBytes > SendWindow.MAX_BYTES - inFlightBytes) {
                 break;
             }
             ready.leave(lane);
             if (neededBytes > 0) {
-                Flight flight = lane.cut(MAX_IN_FLIGHT_BYTES - inFlightBytes);
+                Flight flight = lane.cut(SendWindow.MAX_BYTES - inFlightBytes);
+                flight.cutAtMicros = context.now();
                 flight.waitingSinceMicros = context.now();
                 inFlightBytes += flight.costBytes();
                 flights.add(flight);
@@ -279,6 +278,9 @@ final class Outbox implements Traffic {
             holdMicros = FIRST_HOLD_MICROS;
             pace.onAcknowledged(context.now() - flight.waitingSinceMicros);
             congestion.onAcknowledged(context.now() - flight.waitingSinceMicros);
+            if (!flight.isPinned()) {
+                window.onAcknowledged(flight.costBytes(), context.now() - flight.cutAtMicros);
+            }
         }
         lateness.onLanded(flight, isAcknowledged);
         if (!flight.lane.queue.isEmpty()) {

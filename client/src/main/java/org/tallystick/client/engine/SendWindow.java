@@ -1,0 +1,31 @@
+package org.tallystick.client.engine;
+
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * How many bytes a publisher keeps unanswered. What the exchange cannot take yet only waits at the node's door, where it
+ * looks like a slow member and can no longer be called back. So the window shrinks while acknowledgements are slow, and
+ * the rest waits in the publisher's own buffer.
+ */
+final class SendWindow {
+    static final int MIN_BYTES = 256 * Limits.KIB;
+    /** Less than a node lets wait for one connection before it stops reading. */
+    static final int MAX_BYTES = 4 * Limits.MIB;
+
+    private static final long SLACK_MICROS = 200 * Agenda.MILLIS;
+
+    private int bytes = MAX_BYTES;
+    /** The distance, as far as it is known. Only a longer wait than it explains is a queue. */
+    private long fastestMicros = Agenda.SECONDS;
+
+    /** Only for new messages: a resend is answered from the log, sooner than anything can be logged. */
+    void onAcknowledged(int sliceBytes, long tookMicros) {
+        fastestMicros = Math.min(fastestMicros, tookMicros);
+        boolean hasQueued = tookMicros > 2 * fastestMicros + SLACK_MICROS;
+        bytes = hasQueued ? Math.max(MIN_BYTES, bytes - sliceBytes / 2) : Math.min(MAX_BYTES, bytes + sliceBytes / 2);
+    }
+
+    int bytes() {
+        return bytes;
+    }
+}
