@@ -3,6 +3,7 @@ package org.tallystick.client;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,11 @@ final class SendBuffer {
     private final long limitBytes;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition hasRoom = lock.newCondition();
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    /** Set before a waiter looks for room, and read after room is made, so that one of the two sees the other. */
+    private volatile boolean isAwaited;
+
     private @Nullable CompletableFuture<Void> room;
 
     SendBuffer(long limitBytes) {
@@ -23,26 +28,35 @@ final class SendBuffer {
     }
 
     boolean isFull() {
-        lock.lock();
-        try {
-            return usedBytes >= limitBytes;
-        } finally {
-            lock.unlock();
-        }
+        return usedBytes.get() >= limitBytes;
     }
 
     /** Returns false if the wait ends, or is interrupted, before there is room. */
     boolean take(int bytes, Duration wait) {
+        return tryTake(bytes) || awaitAndTake(bytes, TimeUnit.NANOSECONDS.convert(wait));
+    }
+
+    private boolean tryTake(int bytes) {
+        for (long used; (used = usedBytes.get()) < limitBytes; ) {
+            if (usedBytes.compareAndSet(used, used + bytes)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean awaitAndTake(int bytes, long nanos) {
         lock.lock();
         try {
-            for (long leftNanos = TimeUnit.NANOSECONDS.convert(wait); usedBytes >= limitBytes; ) {
+            for (long leftNanos = nanos; ; leftNanos = hasRoom.awaitNanos(leftNanos)) {
+                isAwaited = true;
+                if (tryTake(bytes)) {
+                    return true;
+                }
                 if (leftNanos <= 0) {
                     return false;
                 }
-                leftNanos = hasRoom.awaitNanos(leftNanos);
             }
-            usedBytes += bytes;
-            return true;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;
@@ -52,15 +66,19 @@ final class SendBuffer {
     }
 
     void release(int bytes) {
-        CompletableFuture<Void> waiting = null;
+        if (usedBytes.addAndGet(-bytes) < limitBytes && isAwaited) {
+            announceRoom();
+        }
+    }
+
+    private void announceRoom() {
+        CompletableFuture<Void> waiting;
         lock.lock();
         try {
-            usedBytes -= bytes;
-            if (usedBytes < limitBytes) {
-                hasRoom.signalAll();
-                waiting = room;
-                room = null;
-            }
+            isAwaited = false;
+            hasRoom.signalAll();
+            waiting = room;
+            room = null;
         } finally {
             lock.unlock();
         }
@@ -72,7 +90,8 @@ final class SendBuffer {
     CompletableFuture<Void> whenRoom() {
         lock.lock();
         try {
-            if (usedBytes < limitBytes) {
+            isAwaited = true;
+            if (!isFull()) {
                 return CompletableFuture.completedFuture(null);
             }
             if (room == null) {

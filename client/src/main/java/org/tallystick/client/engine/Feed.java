@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -47,6 +48,10 @@ final class Feed implements Traffic {
     private final Context context;
     private final SubscriberEngine subscriber;
     private final NavigableMap<Integer, Cursor> cursors = new TreeMap<>();
+
+    /** The same again, for the look-up that each delivery needs. */
+    private final Int2ObjectHashMap<Cursor> cursorIndex = new Int2ObjectHashMap<>();
+
     private final Set<Cursor> unsubscribed = new LinkedHashSet<>();
     private final Set<Cursor> refused = new LinkedHashSet<>();
     private final Map<Long, List<Cursor>> unconfirmed = new HashMap<>(2);
@@ -89,7 +94,7 @@ final class Feed implements Traffic {
     }
 
     boolean holds(Cursor cursor) {
-        return cursor.equals(cursors.get(cursor.partition));
+        return cursor.equals(cursorIndex.get(cursor.partition));
     }
 
     boolean isPaused() {
@@ -99,6 +104,7 @@ final class Feed implements Traffic {
     /** Subscribes after the cursor's height. */
     void add(Cursor cursor) {
         cursors.put(cursor.partition, cursor);
+        cursorIndex.put(cursor.partition, cursor);
         unsubscribed.add(cursor);
         subscribe.request();
         watch.start();
@@ -106,6 +112,7 @@ final class Feed implements Traffic {
 
     void remove(Cursor cursor) {
         if (cursors.remove(cursor.partition, cursor)) {
+            cursorIndex.remove(cursor.partition);
             suspend(cursor);
             backfill.proceed();
         }
@@ -227,12 +234,12 @@ final class Feed implements Traffic {
                 cursor.isSubscribed |= cursor.subscriptionId == subscribed.id();
             }
         } else if (message instanceof ToClient.Failed failed && from.equals(link)) {
-            Cursor cursor = cursors.get(failed.partition());
+            Cursor cursor = cursorIndex.get(failed.partition());
             if (cursor != null && cursor.subscriptionId != 0 && cursor.subscriptionId == failed.id()) {
                 onRefused(cursor, failed);
             }
         } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
-            Cursor cursor = cursors.get(trimmed.proof().partition());
+            Cursor cursor = cursorIndex.get(trimmed.proof().partition());
             if (cursor != null && cursor.isSubscribed && cursor.subscriptionId == trimmed.id()) {
                 forgetSubscription(cursor);
                 skip(cursor, trimmed.proof(), cursor.height());
@@ -251,7 +258,7 @@ final class Feed implements Traffic {
         if (from.creditBytes <= windowBytes / 2) {
             subscribe.request();
         }
-        Cursor cursor = cursors.get(range.partition());
+        Cursor cursor = cursorIndex.get(range.partition());
         if (!from.equals(link) || cursor == null || !cursor.isSubscribed) {
             return;
         }
@@ -308,6 +315,7 @@ final class Feed implements Traffic {
 
     void close() {
         cursors.clear();
+        cursorIndex.clear();
         backfill.end(0);
         unsubscribed.clear();
         refused.clear();

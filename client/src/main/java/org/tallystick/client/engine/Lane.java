@@ -11,6 +11,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
@@ -211,10 +212,11 @@ final class Lane extends Line.Item<Lane> {
     private void acknowledge(Flight flight, ToClient.Logged logged) {
         ownsNumbers = true;
         nextSequence = Math.max(nextSequence, flight.header.nextSequence());
-        var tree = new MerkleTree(flight.records.hashes());
+        MerkleTree tree = flight.messages.size() == 1 ? null : new MerkleTree(flight.records.hashes());
         for (int i = 0; i < flight.messages.size(); i++) {
             Pending message = flight.messages.get(i);
-            outcomes.acknowledge(message, new Receipt(message.record, tree.path(i), logged.proof()));
+            MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
+            outcomes.acknowledge(message, new Receipt(message.record, path, logged.proof()));
         }
         outbox.onLanded(flight, true);
     }

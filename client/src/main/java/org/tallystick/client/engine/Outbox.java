@@ -1,15 +1,15 @@
 package org.tallystick.client.engine;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
@@ -20,6 +20,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -40,7 +41,10 @@ final class Outbox implements Traffic {
     private final Outcomes outcomes;
     private final Consumer<ClientException> onFatal;
     private final long session;
-    private final Map<Integer, Lane> lanes = new HashMap<>(4);
+    private final SigningKey signingKey;
+    private final Credential credential;
+    private final List<TagKey> tagKeys;
+    private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
 
     /** Lanes that may have a slice to cut, in the order of their turns. */
     private final Line<Lane> ready = new Line<>();
@@ -73,6 +77,9 @@ final class Outbox implements Traffic {
         this.route = route;
         this.publisher = publisher;
         this.session = session;
+        this.signingKey = context.identity.keys().signing();
+        this.credential = context.identity.credential();
+        this.tagKeys = context.tagKeys(route.group);
         this.outcomes = outcomes;
         this.onFatal = onFatal;
         this.pump = context.agenda.chore(this::pump);
@@ -82,7 +89,12 @@ final class Outbox implements Traffic {
     }
 
     Lane lane(int partition) {
-        return lanes.computeIfAbsent(partition, ignored -> new Lane(this, outcomes, partition, session));
+        Lane lane = lanes.get(partition);
+        if (lane == null) {
+            lane = new Lane(this, outcomes, partition, session);
+            lanes.put(partition, lane);
+        }
+        return lane;
     }
 
     void add(int partition, Pending message) {
@@ -155,14 +167,11 @@ final class Outbox implements Traffic {
     private void sign(List<Flight> fresh) {
         var headers = new ArrayList<SliceHeader>(fresh.size());
         fresh.forEach(flight -> headers.add(flight.header));
-        Identity identity = context.identity;
-        List<Authorship> shares =
-                Authorship.sign(context.roster.exchange(), identity.keys().signing(), headers);
-        List<TagKey> tagKeys = context.tagKeys(route.group);
+        List<Authorship> shares = Authorship.sign(context.roster.exchange(), signingKey, headers);
         for (int i = 0; i < fresh.size(); i++) {
             Flight flight = fresh.get(i);
             var slice = new Slice(flight.header, shares.get(i), flight.records);
-            flight.submission = new Submission(slice, Admission.of(identity.credential(), tagKeys, slice));
+            flight.submission = new Submission(slice, Admission.of(credential, tagKeys, slice));
         }
         signedAtMicros = context.now();
     }
@@ -308,12 +317,12 @@ final class Outbox implements Traffic {
 
     void failQueued(ClientException error) {
         stoppedBy = error;
-        lanes.values().forEach(lane -> outcomes.failAll(lane.queue, error));
+        List.copyOf(lanes.values()).forEach(lane -> outcomes.failAll(lane.queue, error));
         ready.clear();
     }
 
     private void abandonFlights(ClientException error) {
-        lanes.values().forEach(lane -> lane.abandonAll(error));
+        List.copyOf(lanes.values()).forEach(lane -> lane.abandonAll(error));
     }
 
     void close() {

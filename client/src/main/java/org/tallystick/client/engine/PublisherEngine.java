@@ -43,6 +43,11 @@ public final class PublisherEngine {
     private final Map<String, Deque<Pending>> awaitingTopic = new TreeMap<>();
     private final Runnable closer = this::close;
     private @Nullable ClientException stoppedBy;
+
+    /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
+    private @Nullable Topic lastTopic;
+
+    private @Nullable Outbox lastOutbox;
     private int stickyChoice;
     private long stickySinceMicros;
 
@@ -74,13 +79,22 @@ public final class PublisherEngine {
 
     public CompletableFuture<Receipt> send(Pending message) {
         outcomes.add(message);
+        if (stoppedBy == null
+                && lastOutbox != null
+                && lastTopic != null
+                && lastTopic.name().equals(message.topic)) {
+            assign(lastTopic, lastOutbox, message);
+            return message.receipt;
+        }
         Topic topic = topics.known(message.topic);
         if (stoppedBy != null) {
             outcomes.fail(message, stoppedBy);
         } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
             message.joinQueue(awaitingTopic.computeIfAbsent(message.topic, this::lookUp));
         } else {
-            assign(topic, message);
+            lastTopic = topic;
+            lastOutbox = outbox(topic.group());
+            assign(topic, lastOutbox, message);
         }
         return message.receipt;
     }
@@ -104,7 +118,7 @@ public final class PublisherEngine {
                 topic -> {
                     awaitingTopic.remove(name);
                     for (Pending message; (message = waiting.poll()) != null; ) {
-                        assign(topic, message);
+                        assign(topic, outbox(topic.group()), message);
                     }
                 },
                 error -> {
@@ -114,12 +128,12 @@ public final class PublisherEngine {
         return waiting;
     }
 
-    private void assign(Topic topic, Pending message) {
+    private void assign(Topic topic, Outbox outbox, Pending message) {
         int index = message.partition != null
                 ? message.partition
                 : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
         if (index < topic.partitionCount()) {
-            outbox(topic.group()).add(topic.partitionId(index), message);
+            outbox.add(topic.partitionId(index), message);
         } else {
             outcomes.fail(message, Topics.noSuchPartition(topic, index));
         }

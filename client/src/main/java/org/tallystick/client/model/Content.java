@@ -25,7 +25,9 @@ public record Content(
     public static final int MAX_HEADERS = 1024;
 
     private static final int MAX_HEADER_NAME_BYTES = 0xffff;
-    private static final int FIXED_BYTES = 32;
+
+    /** The compression, three flags and the number of headers. */
+    private static final int FIXED_BYTES = 6;
 
     public Content(
             byte @Nullable [] key, byte @Nullable [] value, List<Header> headers, @Nullable Long timestampMillis) {
@@ -43,7 +45,8 @@ public record Content(
     public byte[] encode(Compression compression) {
         requireFit(lengthOf(value) <= MAX_VALUE_BYTES && lengthOf(key) <= Limits.MAX_RECORD_BYTES);
         requireFit(headers.size() <= MAX_HEADERS);
-        var out = new ByteWriter(FIXED_BYTES + lengthOf(key) + lengthOf(value));
+        var out =
+                new ByteWriter(FIXED_BYTES + (timestampMillis == null ? 0 : Long.BYTES) + sizeOf(key) + sizeOf(value));
         out.u8(Compression.NONE.ordinal()).bool(timestampMillis != null);
         if (timestampMillis != null) {
             out.i64(timestampMillis);
@@ -56,7 +59,7 @@ public record Content(
         }
         requireFit(writeOptional(out, value).size() <= Limits.MAX_RECORD_BYTES);
         if (compression == Compression.NONE) {
-            return out.toArray();
+            return out.size() == out.array().length ? out.array() : out.toArray();
         }
         byte[] body = Arrays.copyOfRange(out.array(), 1, out.size());
         var packed = new ByteWriter().u8(compression.ordinal()).u32(body.length).raw(compression.compress(body));
@@ -97,6 +100,10 @@ public record Content(
 
     private static byte @Nullable [] readOptional(ByteReader in) {
         return in.bool() ? in.bytes(Limits.MAX_RECORD_BYTES) : null;
+    }
+
+    private static int sizeOf(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : Integer.BYTES + bytes.length;
     }
 
     private static int lengthOf(byte @Nullable [] bytes) {

@@ -34,7 +34,7 @@ public final class SignatureCache {
         if (entry.equals(valid[slot])) {
             return true;
         }
-        synchronized (CHECKING[(int) entry.b() & (CHECKING.length - 1)]) {
+        synchronized (CHECKING[((int) entry.b() + hashCode()) & (CHECKING.length - 1)]) {
             if (!entry.equals(valid[slot]) && !key.verifies(message, signature)) {
                 return false;
             }
