@@ -108,7 +108,7 @@ final class Deadlines {
                 isOverdue = isOverdue
                         || isLeaderDown
                         || (waited >= 2 * allowed && backlog.first().slice().provesSigned());
-            } else if (waited >= 2 * allowed) {
+            } else if (waited >= 2 * allowed && !isStuck(partition)) {
                 requests.giveUp(partition, backlog);
                 backlogs.remove();
                 partition.markChanged();
@@ -146,6 +146,14 @@ final class Deadlines {
         if (context.since(backlog.pushedAt) >= allowed && (isUnreachable || escalations.tryTake())) {
             requests.pushLate(partition, backlog, isUnreachable || !peers.isFit(leader));
         }
+    }
+
+    /** Its uncertified batches may hold what a slice seems to skip, and a power cut may have lost only their certificate. */
+    private boolean isStuck(Partition partition) {
+        long since = partition.timers.unfinishedSince;
+        return partition.hasUnfinishedBatches()
+                && since != Context.NEVER
+                && context.since(since) >= context.tuning.minPatienceMicros();
     }
 
     private long waited(Partition partition, long since) {

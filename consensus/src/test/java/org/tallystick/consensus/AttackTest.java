@@ -179,6 +179,26 @@ class AttackTest {
     }
 
     @Test
+    void aSliceIsNotCalledAGapWhileItsPredecessorLacksOnlyTheCertificate() {
+        group.createPartitions(MEMBERS);
+        int partition = 2;
+        group.hosts.forEach(host -> host.sends = message -> !(message instanceof Relay)
+                && (!(message instanceof Envelope envelope)
+                        || envelope.statements().stream()
+                                .noneMatch(
+                                        said -> said instanceof Statement.Vote vote && vote.phase() == Phase.ATTEST)));
+        group.submit(partition, 0, 0, List.of(partition), new byte[1]);
+        group.runFor(SECOND / 10);
+
+        group.submit(0, 0, 1, List.of(partition), new byte[1]);
+        group.runFor(10 * SECOND);
+        group.hosts.forEach(host -> host.sends = _ -> true);
+
+        assertThat(victim.refusals).isEmpty();
+        group.runUntil(() -> victim.height(partition) == 2);
+    }
+
+    @Test
     void proposalsForViewsThatNeverComeDoNotSlowAnHonestLeadersPartition() {
         group.createPartitions(MEMBERS);
         int partition = 2;
