@@ -129,7 +129,7 @@ public final class Serving {
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turn.announcements.size(), turn.sizeBytes);
+            host.onLiveTraffic(turn.liveRanges, turn.sizeBytes);
             turn = new Turn();
         }
     }

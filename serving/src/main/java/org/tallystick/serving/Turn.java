@@ -25,6 +25,8 @@ final class Turn {
     int[] publisherHashes = new int[32];
     /** What it keeps alive. */
     long sizeBytes;
+    /** How many of the announcements are more than a checkpoint. */
+    int liveRanges;
 
     void add(Announcement announcement) {
         int index = announcements.size();
@@ -41,6 +43,7 @@ final class Turn {
                 ? slices.get(0).header().publisher().hashCode()
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
+        liveRanges += slices.isEmpty() && announcement.batches.size() == 1 ? 0 : 1;
     }
 
     void add(Consumer<Shard> notice) {
