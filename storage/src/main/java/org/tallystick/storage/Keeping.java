@@ -7,12 +7,13 @@ import org.tallystick.ledger.log.Limits;
  * partition is read back one batch at a time, and whatever else is in the segments stays too.
  *
  * @param batchBytes the least mean size of a block's batches
- * @param busyBatchBytes the same while the journal grows faster than {@link #BUSY_BYTES_PER_MILLI}
+ * @param busyBatchBytes the same while the journal grows faster than {@link #BUSY_BYTES_PER_MILLI}, or faster than
+ *     checkpoints can empty it
  * @param percent how much of a checkpoint's journal such blocks, all of one retention, must make up
  */
 public record Keeping(int batchBytes, int busyBatchBytes, int percent) {
-    public static final int BUSY_BYTES_PER_MILLI = 64 * Limits.KIB;
-    public static final Keeping DEFAULT = new Keeping(64 * Limits.KIB, 4 * Limits.KIB, 80);
+    public static final int BUSY_BYTES_PER_MILLI = 32 * Limits.KIB;
+    public static final Keeping DEFAULT = new Keeping(64 * Limits.KIB, 3 * Limits.KIB, 80);
 
     /** For tests and simulations: some checkpoints keep their segments, and some do not. */
     public static final Keeping OFTEN = new Keeping(0, 0, 15);

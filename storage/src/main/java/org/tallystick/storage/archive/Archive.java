@@ -78,9 +78,10 @@ public final class Archive {
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<Arrival> arrivals, JournalSpan span) throws IOException {
-        // A short span would pin whole segments for the sake of a little data.
-        List<Arrival> staying =
-                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping);
+        // A span is usually four files long. A short one would pin whole segments for the sake of a little data.
+        List<Arrival> staying = span.bytes() < 2L * fileBytes
+                ? List.of()
+                : KeptSegments.choose(arrivals, span, keeping, span.bytes() >= 5L * fileBytes);
         var toCopy = new ArrayList<>(arrivals);
         if (!staying.isEmpty() && KeptSegments.keep(disk, spares, nextFile, span)) {
             adopt(Filing.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));

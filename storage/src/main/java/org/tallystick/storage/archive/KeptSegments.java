@@ -31,12 +31,12 @@ final class KeptSegments {
     }
 
     /** Those of the arrivals that are to stay where they are, if any. */
-    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping) {
+    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping, boolean isBehind) {
         long firstMillis =
                 arrivals.stream().mapToLong(Arrival::firstTimeMillis).min().orElse(0);
         long lastMillis =
                 arrivals.stream().mapToLong(Arrival::lastTimeMillis).max().orElse(0);
-        boolean isBusy = span.bytes() / Keeping.BUSY_BYTES_PER_MILLI >= lastMillis - firstMillis;
+        boolean isBusy = isBehind || span.bytes() / Keeping.BUSY_BYTES_PER_MILLI >= lastMillis - firstMillis;
         long leastBytes = isBusy ? keeping.busyBatchBytes() : keeping.batchBytes();
         var byClass = new TreeMap<Integer, List<Arrival>>();
         for (Arrival arrival : arrivals) {
