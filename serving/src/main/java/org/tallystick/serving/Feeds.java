@@ -9,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 
 /**
  * A shard's subscriptions by partition. The stored log always trails a busy partition, so a subscriber that read only
@@ -80,6 +82,7 @@ final class Feeds {
         }
         if (isWantedSoon) {
             keep(feed, announcement);
+            forgetTrimmed(feed, announcement);
         } else if (recentBytes > 0) {
             forgetRecent(feed);
         }
@@ -109,6 +112,19 @@ final class Feeds {
             Announcement oldest = oldestFirst.getFirst();
             existing(oldest.partition).recent.remove(oldest.lastHeight);
             release(oldest);
+        }
+    }
+
+    /** A client that was told the lowest kept height, and then gets a wanted batch below it, takes that for a lie. */
+    private void forgetTrimmed(Feed feed, Announcement announcement) {
+        for (Batch batch : announcement.batches) {
+            Checkpoint checkpoint = batch.checkpoint();
+            while (checkpoint != null
+                    && !feed.recent.isEmpty()
+                    && feed.recent.firstEntry().getValue().firstHeight
+                            <= checkpoint.start().height()) {
+                release(feed.recent.pollFirstEntry().getValue());
+            }
         }
     }
 

@@ -63,6 +63,20 @@ class TrimmingTest {
     }
 
     @Test
+    void whatWasKeptInMemoryForASlowReaderIsNotServedOnceItIsTrimmed() {
+        node.connect(node.bank).subscribe(1, 0);
+        node.certifyEach(1, 5);
+        node.checkpoint(1, 3);
+        node.syncAndRun();
+
+        client.subscribe(1, 2);
+        node.run();
+
+        assertThat(client.heightsDelivered(1)).isEmpty();
+        assertThat(trimPoints()).containsExactly(3L);
+    }
+
+    @Test
     void trimmingThatOvertakesAReaderIsAProvenGapAndNotDamage() {
         node.certifyRange(1, 200, 10);
         node.certifyRange(1, 200, 10);
