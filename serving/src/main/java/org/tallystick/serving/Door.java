@@ -36,11 +36,11 @@ final class Door {
 
     final Window ordinary;
     final Window bulk;
+    final UsualDelay usualDelay;
     long waitingBytes;
 
     private final Shard shard;
     private final long maxWaitingBytes;
-    private final UsualDelay usualDelay;
     /** Connections whose next slice is within their share. They take turns. */
     private final ArrayDeque<Intake> ordinaryQueue = new ArrayDeque<>();
     /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */

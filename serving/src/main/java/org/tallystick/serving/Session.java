@@ -19,10 +19,10 @@ public final class Session {
     final SessionReads reads;
     final Publishing publishing;
     final Subscriptions subscriptions;
-    /** For {@link WritePace}: whether the session is in its queue, and when it must leave. */
+    /** For {@link WritePace}: whether the session is in its queue, and since when. */
     boolean awaitsWrite;
 
-    long writeByMicros;
+    long awaitsWriteSinceMicros;
     private final List<Reply> gathered = new ArrayList<>();
     private int gatheredBytes;
     private final Queries queries;

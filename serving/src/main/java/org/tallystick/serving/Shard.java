@@ -39,7 +39,7 @@ public final class Shard {
     /** By the member that issued the app. */
     final Door[] doors;
 
-    final WritePace writePace = new WritePace(this);
+    final WritePace writePace;
     Heights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
@@ -73,6 +73,7 @@ public final class Shard {
         this.doors = new Door[seat.size()];
         var main = new Door(this, shardCount, null);
         Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
+        this.writePace = new WritePace(this, main.usualDelay);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);

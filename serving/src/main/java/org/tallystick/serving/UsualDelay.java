@@ -17,6 +17,8 @@ final class UsualDelay {
     private long totalMicros;
     private int samples;
     private boolean wasCrowded;
+    private long endedAtMicros;
+    private long latestMicros;
     private long periodStartMicros;
     private long lowestMicros = Long.MAX_VALUE;
     private long lowestBeforeMicros = Long.MAX_VALUE;
@@ -30,6 +32,11 @@ final class UsualDelay {
     long micros() {
         long lowest = ceiling == null ? lowest() : Math.min(lowest(), ceiling.lowest());
         return lowest == Long.MAX_VALUE ? 0 : lowest;
+    }
+
+    /** How much longer than usual slices have just taken. 0 if there were none. */
+    long excessMicros(long nowMicros) {
+        return nowMicros - endedAtMicros > 4 * INTERVAL_MICROS ? 0 : Math.max(0, latestMicros - micros());
     }
 
     private long lowest() {
@@ -51,6 +58,8 @@ final class UsualDelay {
 
     private void endInterval(long nowMicros) {
         long meanMicros = totalMicros / samples;
+        endedAtMicros = nowMicros;
+        latestMicros = meanMicros;
         if (wasCrowded && micros() > 0) {
             // Otherwise a long flood's queue would become the usual delay, and be allowed a further queue on top.
             meanMicros = Math.min(meanMicros, Math.max(micros(), meanMicros / BEYOND_DOUBT));

@@ -5,10 +5,12 @@ import java.util.ArrayDeque;
 /**
  * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. While a
  * shard writes little, each goes out at once. Beyond a budget of writes, subscribers queue for their turn and gather
- * deliveries meanwhile, but none waits longer than {@link #MAX_HOLD_MICROS}.
+ * deliveries meanwhile. How long one may wait grows with the exchange's own queues: then processors are short, and the
+ * writes saved win back more time than the wait costs.
  */
 final class WritePace {
-    static final long MAX_HOLD_MICROS = 10_000;
+    static final long MIN_HOLD_MICROS = 6_000;
+    static final long MAX_HOLD_MICROS = 40_000;
     /** The budget, which is a few percent of a core. */
     static final long MICROS_PER_WRITE = 500;
     /** Enough for one message to reach many subscribers at once. */
@@ -18,13 +20,15 @@ final class WritePace {
     private static final long TICK_MICROS = 2_000;
 
     private final Shard shard;
+    private final UsualDelay delay;
     private final ArrayDeque<Session> waiting = new ArrayDeque<>();
     private final Runnable tick = this::onTick;
     private long unspentMicros = BURST_WRITES * MICROS_PER_WRITE;
     private long earnedUntilMicros;
     private boolean isTickSet;
 
-    WritePace(Shard shard) {
+    WritePace(Shard shard, UsualDelay delay) {
+        this.delay = delay;
         this.shard = shard;
     }
 
@@ -32,7 +36,7 @@ final class WritePace {
     void add(Session session) {
         if (!session.awaitsWrite) {
             session.awaitsWrite = true;
-            session.writeByMicros = shard.nowMicros + MAX_HOLD_MICROS;
+            session.awaitsWriteSinceMicros = shard.nowMicros;
             waiting.add(session);
         }
     }
@@ -44,8 +48,9 @@ final class WritePace {
         long now = shard.nowMicros;
         unspentMicros = Math.min(unspentMicros + now - earnedUntilMicros, BURST_WRITES * MICROS_PER_WRITE);
         earnedUntilMicros = now;
+        long holdMicros = Math.min(MIN_HOLD_MICROS + delay.excessMicros(now) / 3, MAX_HOLD_MICROS);
         for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
-            if (unspentMicros < MICROS_PER_WRITE && next.writeByMicros >= now + TICK_MICROS) {
+            if (unspentMicros < MICROS_PER_WRITE && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
                 setTick();
                 return;
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -29,10 +30,24 @@ class WritePaceTest {
         certifyOne();
         assertThat(last.heightsDelivered(1)).containsExactly(1L);
 
-        node.runFor(WritePace.MAX_HOLD_MICROS);
+        node.runFor(WritePace.MIN_HOLD_MICROS);
 
         assertThat(crowd).allMatch(client -> client.heightsDelivered(1).equals(List.of(1L, 2L, 3L)));
         assertThat(last.writes).isEqualTo(writes + 1);
+    }
+
+    @Test
+    void whileSlicesQueueDeliveriesGatherForLongerButNotWithoutEnd() {
+        FakeClient last = subscribers(WritePace.BURST_WRITES).getLast();
+        acknowledgeAfter(5_000, 60);
+        acknowledgeAfter(400_000, 3);
+        certifyOne();
+        certifyOne();
+
+        node.runFor(2 * WritePace.MIN_HOLD_MICROS);
+        assertThat(last.heightsDelivered(1)).containsExactly(1L);
+        node.runFor(WritePace.MAX_HOLD_MICROS);
+        assertThat(last.heightsDelivered(1)).containsExactly(1L, 2L);
     }
 
     @Test
@@ -55,6 +70,17 @@ class WritePaceTest {
                 .toList();
         clients.forEach(client -> client.subscribe(1, 0));
         return clients;
+    }
+
+    private void acknowledgeAfter(long micros, int times) {
+        FakeClient publisher = node.connect(node.customs);
+        Submission slice = node.slice(node.customs, 2, 0, "release");
+        for (int i = 0; i < times; i++) {
+            publisher.publish(slice);
+            node.runFor(micros);
+            node.certify(slice);
+            node.runShard();
+        }
     }
 
     private void certifyOne() {
