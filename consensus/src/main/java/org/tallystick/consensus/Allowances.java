@@ -1,7 +1,6 @@
 package org.tallystick.consensus;
 
-import java.util.HashMap;
-import java.util.Map;
+import org.agrona.collections.Object2LongHashMap;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 
@@ -20,7 +19,7 @@ final class Allowances {
     private final long[] byOrigin;
     private final long[] byLocalIssuer;
     private final long guestBytes;
-    private final Map<PublisherId, Long> byLocalPublisher = new HashMap<>();
+    private final Object2LongHashMap<PublisherId> byLocalPublisher = new Object2LongHashMap<>(0);
 
     Allowances(Seat seat) {
         self = seat.member();
@@ -38,7 +37,7 @@ final class Allowances {
         int issuer = request.header().publisher().app().member();
         return byOrigin[self] < LOCAL_BYTES + reserve
                 && (issuer == self || byLocalIssuer[issuer] < guestBytes + reserve / 8)
-                && byLocalPublisher.getOrDefault(request.header().publisher(), 0L) < PUBLISHER_BYTES + reserve / 4;
+                && byLocalPublisher.getValue(request.header().publisher()) < PUBLISHER_BYTES + reserve / 4;
     }
 
     void take(Backlog.Request request) {
@@ -54,7 +53,13 @@ final class Allowances {
         byOrigin[request.origin()] += bytes;
         if (request.origin() == self) {
             byLocalIssuer[request.header().publisher().app().member()] += bytes;
-            byLocalPublisher.merge(request.header().publisher(), bytes, (a, b) -> a + b == 0 ? null : a + b);
+            PublisherId publisher = request.header().publisher();
+            long total = byLocalPublisher.getValue(publisher) + bytes;
+            if (total == 0) {
+                byLocalPublisher.removeKey(publisher);
+            } else {
+                byLocalPublisher.put(publisher, total);
+            }
         }
     }
 }

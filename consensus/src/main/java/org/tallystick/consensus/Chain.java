@@ -20,7 +20,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /** One partition's batches at one replica: the certified head, and those above it that it holds, backed or stray. */
 final class Chain {
-    private record Link(Batch batch, int chargedTo, Sequences.Entry[] publishers) {}
+    private record Link(Batch batch, int chargedTo) {}
 
     private final Context context;
     private final Retention retention;
@@ -29,6 +29,7 @@ final class Chain {
     private final List<Link> backed = new ArrayList<>(2);
 
     private long backedBytes;
+    private int rewinds;
     private ChainHead certified;
     private LogSummary summary;
     private Sequences sequences;
@@ -48,7 +49,7 @@ final class Chain {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
-        this.sequences = new Sequences(certified.partition(), context.seat.size(), sequences);
+        this.sequences = new Sequences(context, certified.partition(), sequences);
         this.certified = certified;
         onHeadMoved();
         held.forEach(this::hold);
@@ -75,6 +76,11 @@ final class Chain {
         return backed.isEmpty() ? certified : backed.getLast().batch().head();
     }
 
+    /** Rises whenever the tip moves in any other way than by {@link #back}. */
+    int rewinds() {
+        return rewinds;
+    }
+
     long tipHeight() {
         return certifiedHeight + backed.size();
     }
@@ -90,7 +96,11 @@ final class Chain {
 
     /** If so, it holds the batch and all its ancestors. */
     boolean backs(Batch batch) {
-        return backedAt(batch.height(), batch.hash()) != null;
+        return isFirstBacked(batch) || backedAt(batch.height(), batch.hash()) != null;
+    }
+
+    private boolean isFirstBacked(Batch batch) {
+        return !backed.isEmpty() && backed.getFirst().batch().isSameAs(batch);
     }
 
     private @Nullable Batch backedAt(long height, Digest hash) {
@@ -171,9 +181,7 @@ final class Chain {
     /** Like {@link #pathTo}, for a path that ends with these linked batches, which need not be held. */
     @Nullable
     List<Batch> pathThrough(List<Batch> end) {
-        if (end.size() == 1
-                && !backed.isEmpty()
-                && backed.getFirst().batch().hash().equals(end.getFirst().hash())) {
+        if (end.size() == 1 && isFirstBacked(end.getFirst())) {
             return end;
         }
         var reversed = new ArrayList<Batch>(end.size());
@@ -198,7 +206,8 @@ final class Chain {
         if (stray == null) {
             context.custody.charge(onTheWordOf, next);
         }
-        backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo(), sequences.back(next.slices())));
+        backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo()));
+        sequences.back(next.slices());
         backedBytes += next.sizeBytes();
         return stray == null;
     }
@@ -207,8 +216,9 @@ final class Chain {
     void backOnly(List<Batch> path) {
         for (Link link : backed) {
             strays().add(link.batch(), link.chargedTo());
-            sequences.giveUp(link.publishers());
+            sequences.giveUp(link.batch().slices());
         }
+        rewinds++;
         backed.clear();
         backedBytes = 0;
         path.forEach(batch -> back(batch, Custody.NOBODY));
@@ -221,7 +231,7 @@ final class Chain {
         summary = LogSummary.at(start);
         var states = new HashMap<PublisherId, SequenceState>();
         start.sequences().forEach(entry -> states.put(entry.publisher(), SequenceState.of(entry)));
-        sequences = new Sequences(certified.partition(), context.seat.size(), states);
+        sequences = new Sequences(context, certified.partition(), states);
         onHeadMoved();
     }
 
@@ -229,17 +239,29 @@ final class Chain {
     void certify(List<Batch> path) {
         for (int i = 0; i < path.size(); i++) {
             Batch batch = path.get(i);
-            if (backed.isEmpty() || !backed.getFirst().batch().hash().equals(batch.hash())) {
+            if (!isFirstBacked(batch)) {
                 backOnly(List.of(batch));
             }
             Link link = backed.removeFirst();
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
-            sequences.certify(batch.slices(), link.publishers());
+            sequences.certify(batch.slices());
             summary.add(batch, retention);
             certified = batch.head();
         }
         onHeadMoved();
+    }
+
+    /** See {@link Prefetch}. */
+    long touch() {
+        return backed.isEmpty() ? certified.hash().a() : backed.getFirst().chargedTo();
+    }
+
+    long touch(Batch batch) {
+        return sequences.touch(batch.slices())
+                + summary.touch()
+                + batch.hash().a()
+                + batch.header().parent().a();
     }
 
     private void onHeadMoved() {

@@ -40,6 +40,9 @@ final class Partition {
     /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
     boolean hasStuckSlots;
 
+    /** The chain's {@link Chain#rewinds} when this leader last proposed all that it could, or -1 if a slice has come since. */
+    int drainedAt = -1;
+
     // Whether it is on each of the replica's work lists.
     boolean isChanged;
 
@@ -264,6 +267,14 @@ final class Partition {
         if (lock.leaf().view() == view) {
             startFrom(lock.leaf());
         }
+    }
+
+    /** See {@link Prefetch}. */
+    long touch() {
+        return chain.touch()
+                + backlogs.size()
+                + timers.unfinishedSince
+                + (slots.isEmpty() || slots.getFirst().isClosed ? 0 : 1);
     }
 
     void markChanged() {

@@ -64,7 +64,9 @@ final class Proposer {
     }
 
     private boolean hasRecordsToPropose(Partition partition) {
-        return !partition.backlogs.isEmpty() && context.diskSpace == DiskSpace.ENOUGH;
+        return partition.drainedAt != partition.chain.rewinds()
+                && !partition.backlogs.isEmpty()
+                && context.diskSpace == DiskSpace.ENOUGH;
     }
 
     private boolean canPropose() {
@@ -179,6 +181,7 @@ final class Proposer {
                 state = SequenceState.after(next.header());
             }
         }
+        partition.drainedAt = partition.chain.rewinds();
         return chosen;
     }
 

@@ -99,6 +99,7 @@ final class Requests {
         }
         backlog.byFirstSequence.put(header.firstSequence(), request);
         allowances.take(request);
+        partition.drainedAt = -1;
         // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
         if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
             relays.send(partition.leader(), request.submission());

@@ -1,5 +1,13 @@
 package org.tallystick.consensus;
 
+import static org.tallystick.consensus.SequenceRows.HASHED_NEXT;
+import static org.tallystick.consensus.SequenceRows.NEXT;
+import static org.tallystick.consensus.SequenceRows.NEXT_AT_TIP;
+import static org.tallystick.consensus.SequenceRows.NONE;
+import static org.tallystick.consensus.SequenceRows.SESSION;
+import static org.tallystick.consensus.SequenceRows.SESSION_AT_TIP;
+
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,45 +22,9 @@ import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 
-/**
- * Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs.
- * The entries are changed in place, so a slice costs one look-up and leaves nothing for the collector.
- */
+/** Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs. */
 final class Sequences {
-    /** One publisher's place. A next sequence number of 0 means that it has none. */
-    static final class Entry {
-        private final PublisherId publisher;
-        private long session;
-        private long next;
-        private long sessionAtTip;
-        private long nextAtTip;
-
-        /** Its leaf in a checkpoint at the tip. Most publishers do not move between two checkpoints. */
-        private long hashedNext = -1;
-
-        private long hashA;
-        private long hashB;
-        private long hashC;
-        private long hashD;
-
-        private Entry(PublisherId publisher) {
-            this.publisher = publisher;
-        }
-
-        private Digest leafAtTip() {
-            if (hashedNext != nextAtTip) {
-                Digest hash = MerkleTree.leafHash(new SequenceEntry(publisher, sessionAtTip, nextAtTip));
-                hashedNext = nextAtTip;
-                hashA = hash.a();
-                hashB = hash.b();
-                hashC = hash.c();
-                hashD = hash.d();
-            }
-            return new Digest(hashA, hashB, hashC, hashD);
-        }
-    }
-
-    private final Map<PublisherId, Entry> entries = new HashMap<>();
+    private final SequenceRows rows;
     private final Quotas certifiedQuotas;
 
     /** If so, every slice counts against a quota. Elsewhere only a publisher's first does. */
@@ -60,28 +32,31 @@ final class Sequences {
 
     private Quotas quotasAtTip;
 
-    Sequences(int partition, int members, Map<PublisherId, SequenceState> certified) {
+    Sequences(Context context, int partition, Map<PublisherId, SequenceState> certified) {
+        rows = new SequenceRows(context.boot);
         isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
-        certifiedQuotas = new Quotas(partition, members);
+        certifiedQuotas = new Quotas(partition, context.seat.size());
         certifiedQuotas.recount(certified);
         quotasAtTip = certifiedQuotas.copy();
         certified.forEach((publisher, state) -> {
-            Entry entry = entryOf(publisher);
-            entry.session = state.session();
-            entry.next = state.nextSequence();
-            entry.sessionAtTip = entry.session;
-            entry.nextAtTip = entry.next;
+            int row = rows.findOrAdd(publisher);
+            rows.set(row, SESSION, state.session());
+            rows.set(row, NEXT, state.nextSequence());
+            moveTipBack(row);
         });
     }
 
     SequenceState certified(PublisherId publisher) {
-        Entry entry = entries.get(publisher);
-        return entry == null ? SequenceState.NEW : new SequenceState(entry.session, entry.next);
+        return stateOf(publisher, SESSION, NEXT);
     }
 
     SequenceState atTip(PublisherId publisher) {
-        Entry entry = entries.get(publisher);
-        return entry == null ? SequenceState.NEW : new SequenceState(entry.sessionAtTip, entry.nextAtTip);
+        return stateOf(publisher, SESSION_AT_TIP, NEXT_AT_TIP);
+    }
+
+    private SequenceState stateOf(PublisherId publisher, int session, int next) {
+        int row = rows.find(publisher);
+        return row == NONE ? SequenceState.NEW : new SequenceState(rows.get(row, session), rows.get(row, next));
     }
 
     boolean isFullFor(SliceHeader slice) {
@@ -127,62 +102,64 @@ final class Sequences {
         return true;
     }
 
-    /** Moves the tip past these slices. Returns their publishers' entries, for {@link #certify} or {@link #giveUp}. */
-    Entry[] back(List<Slice> slices) {
-        var moved = new Entry[slices.size()];
-        for (int i = 0; i < moved.length; i++) {
-            SliceHeader header = slices.get(i).header();
-            moved[i] = entryOf(header.publisher());
-            moved[i].sessionAtTip = header.session();
-            moved[i].nextAtTip = header.nextSequence();
-            if (isCounted(header)) {
-                quotasAtTip.admit(header);
-            }
-        }
-        return moved;
+    /** Moves the tip past these slices. */
+    void back(List<Slice> slices) {
+        move(slices, SESSION_AT_TIP, NEXT_AT_TIP, quotasAtTip);
     }
 
     /** The slices are the oldest that are backed. */
-    void certify(List<Slice> slices, Entry[] moved) {
-        for (int i = 0; i < moved.length; i++) {
+    void certify(List<Slice> slices) {
+        move(slices, SESSION, NEXT, certifiedQuotas);
+    }
+
+    private void move(List<Slice> slices, int session, int next, Quotas quotas) {
+        for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
-            moved[i].session = header.session();
-            moved[i].next = header.nextSequence();
+            int row = rows.findOrAdd(header.publisher());
+            rows.set(row, session, header.session());
+            rows.set(row, next, header.nextSequence());
             if (isCounted(header)) {
-                certifiedQuotas.admit(header);
+                quotas.admit(header);
             }
         }
     }
 
-    /** Moves these publishers back to the certified log. Call it for all that is backed, or for none. */
-    void giveUp(Entry[] moved) {
-        for (Entry entry : moved) {
-            entry.sessionAtTip = entry.session;
-            entry.nextAtTip = entry.next;
-            // Another chain may reach the same number in another session.
-            entry.hashedNext = -1;
-            if (entry.next == 0) {
-                entries.remove(entry.publisher);
-            }
+    /** Moves these slices' publishers back to the certified log. Call it for all that is backed, or for none. */
+    void giveUp(List<Slice> slices) {
+        for (Slice slice : slices) {
+            moveTipBack(rows.find(slice.header().publisher()));
         }
         quotasAtTip = certifiedQuotas.copy();
     }
 
-    SequenceTree treeAtTip() {
-        var leaves = new Digest[entries.size()];
-        int count = 0;
-        for (Entry entry : entries.values()) {
-            leaves[count++] = entry.leafAtTip();
-        }
-        return SequenceTree.ofLeaves(leaves);
+    private void moveTipBack(int row) {
+        rows.set(row, SESSION_AT_TIP, rows.get(row, SESSION));
+        rows.set(row, NEXT_AT_TIP, rows.get(row, NEXT));
+        // Another chain may reach the same number in another session.
+        rows.set(row, HASHED_NEXT, 0);
     }
 
-    private Entry entryOf(PublisherId publisher) {
-        Entry entry = entries.get(publisher);
-        if (entry == null) {
-            entry = new Entry(publisher);
-            entries.put(publisher, entry);
+    /** Most publishers do not move between two checkpoints, so their leaves are remembered. */
+    SequenceTree treeAtTip() {
+        var leaves = new Digest[rows.capacity()];
+        int count = 0;
+        for (int row = 0; row < rows.capacity(); row++) {
+            long next = rows.get(row, NEXT_AT_TIP);
+            if (next == 0) {
+                continue;
+            }
+            if (rows.get(row, HASHED_NEXT) != next) {
+                var entry = new SequenceEntry(rows.publisher(row), rows.get(row, SESSION_AT_TIP), next);
+                rows.setHash(row, MerkleTree.leafHash(entry));
+                rows.set(row, HASHED_NEXT, next);
+            }
+            leaves[count++] = rows.hash(row);
         }
-        return entry;
+        return SequenceTree.ofLeaves(Arrays.copyOf(leaves, count));
+    }
+
+    /** See {@link Prefetch}. */
+    long touch(List<Slice> slices) {
+        return slices.isEmpty() ? 0 : rows.touch(slices.getFirst().header().publisher());
     }
 }

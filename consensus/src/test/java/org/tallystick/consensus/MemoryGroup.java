@@ -143,6 +143,23 @@ final class MemoryGroup {
                 .toList();
     }
 
+    PublisherId publisher(int instance) {
+        return new PublisherId(credential.app(), instance);
+    }
+
+    /** For a slice of a {@link #publisher}. */
+    Submission tagged(Slice slice) {
+        return new Submission(slice, Admission.of(credential, tagKeysOf(credential.app()), slice));
+    }
+
+    Inspector inspectorOf(int member) {
+        return hosts.get(member).inspector;
+    }
+
+    SigningKey signingKeyOf(int member) {
+        return keys.get(member).signing();
+    }
+
     private List<TagKey> tagKeysOf(AppId app) {
         return tagKeysByApp.computeIfAbsent(
                 app,

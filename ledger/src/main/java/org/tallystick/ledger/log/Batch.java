@@ -164,6 +164,10 @@ public final class Batch implements Encodable {
         return head.hash();
     }
 
+    public boolean isSameAs(Batch other) {
+        return this == other || hash().equals(other.hash());
+    }
+
     public int partition() {
         return header.partition();
     }

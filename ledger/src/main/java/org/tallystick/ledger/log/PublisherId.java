@@ -6,6 +6,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
 
@@ -25,13 +26,14 @@ public final class PublisherId implements Encodable {
     private final AppId app;
     private final int instance;
     private final byte[] encoded;
-    private final int hashCode;
+    private final long fingerprint;
 
     public PublisherId(AppId app, int instance) {
         this.app = app;
         this.instance = instance;
         encoded = new ByteWriter(app.sizeBytes() + 4).put(app).u32(instance).array();
-        hashCode = Arrays.hashCode(encoded);
+        fingerprint =
+                Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length).a();
     }
 
     public AppId app() {
@@ -40,6 +42,11 @@ public final class PublisherId implements Encodable {
 
     public int instance() {
         return instance;
+    }
+
+    /** For hash tables. It is costly to make two publishers share one, but not impossible. */
+    public long fingerprint() {
+        return fingerprint;
     }
 
     public int sizeBytes() {
@@ -74,7 +81,7 @@ public final class PublisherId implements Encodable {
 
     @Override
     public int hashCode() {
-        return hashCode;
+        return (int) fingerprint;
     }
 
     @Override

@@ -1,0 +1,213 @@
+package org.tallystick.consensus;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Times what the replica's own thread does for a message at the peak's shape: 400 topics of 15 partitions and 38
+ * publishers, all skewed. Seven replicas take turns on one thread, so each finds its state as cold as on a busy machine.
+ * Hashing, signatures and the disk are left out of the timing. Run it with tools/replica-bench.
+ */
+final class ReplicaBenchmark {
+    private static final int TOPICS = 400;
+    private static final int PARTITIONS = 15;
+    private static final int PUBLISHERS = 38;
+    private static final int STEP_MICROS = 1000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final Random random = new Random(7);
+    private final MemoryGroup group = new MemoryGroup(7);
+    private final List<Node> nodes = new ArrayList<>();
+    private final IntSupplier topics = zipf(TOPICS, 1);
+    private final IntSupplier publishers = zipf(PUBLISHERS, 1);
+    private final IntSupplier partitions = zipf(PARTITIONS, 0.5);
+    private final long[] sequences = new long[TOPICS * PUBLISHERS * PARTITIONS];
+    private final Records records = Records.of(List.of(new byte[1000]));
+    private final Authorship unchecked =
+            new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]));
+    private long now;
+    private long busyNanos;
+    private long batches;
+
+    /** Arguments: messages a second, and the topics' retention in seconds. */
+    public static void main(String[] args) {
+        new ReplicaBenchmark().run(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
+    }
+
+    private void run(int rate, int retentionSeconds) {
+        IntStream.range(0, 7).forEach(member -> nodes.add(new Node(member)));
+        idle();
+        byte[] command = new CreateTopic(
+                        "all", TOPICS * PARTITIONS, new Retention(retentionSeconds * 1000L, Retention.UNLIMITED))
+                .encode();
+        nodes.getFirst().submit(group.slices(0, 0, IntStream.of(0), 0, command).getFirst());
+        idle();
+        for (int second = 3; second <= 9; second += 3) {
+            busyNanos = 0;
+            batches = 0;
+            for (int step = 0; step < 3_000_000 / STEP_MICROS; step++) {
+                IntStream.range(0, rate / (1_000_000 / STEP_MICROS)).forEach(_ -> publish());
+                step();
+            }
+            System.out.printf(
+                    "to %d s: %.2f us a message on each node; %.2f batches a message%n",
+                    second, busyNanos / 7e3 / (3 * rate), batches / 7.0 / (3 * rate));
+        }
+    }
+
+    private void publish() {
+        int topic = topics.getAsInt();
+        int publisher = topic * PUBLISHERS + publishers.getAsInt();
+        int partition = partitions.getAsInt();
+        var header = new SliceHeader(
+                group.publisher(publisher),
+                1 + topic * PARTITIONS + partition,
+                0,
+                sequences[publisher * PARTITIONS + partition]++,
+                1,
+                records.root());
+        nodes.get(publisher % 7)
+                .submit(ByteReader.decode(
+                        group.tagged(new Slice(header, unchecked, records)).encode(), Submission::read));
+    }
+
+    private void idle() {
+        IntStream.range(0, 2000).forEach(_ -> step());
+    }
+
+    private void step() {
+        now += STEP_MICROS;
+        nodes.forEach(Node::turn);
+    }
+
+    private IntSupplier zipf(int count, double exponent) {
+        double[] sums = IntStream.range(0, count)
+                .mapToDouble(rank -> Math.pow(rank + 1, -exponent))
+                .toArray();
+        Arrays.parallelPrefix(sums, Double::sum);
+        return () -> Math.abs(Arrays.binarySearch(sums, random.nextDouble() * sums[count - 1]) + 1);
+    }
+
+    private final class Node implements Effects {
+        private final int member;
+        private final Replica replica;
+        private final Inspector inspector;
+        private final Notary notary;
+        private final List<Runnable> inputs = new ArrayList<>();
+        private final List<Runnable> outputs = new ArrayList<>();
+
+        Node(int member) {
+            this.member = member;
+            var seat = new Seat(group.roster, 0, member);
+            inspector = group.inspectorOf(member);
+            notary = new Notary(seat, group.signingKeyOf(member), _ -> {});
+            replica = new Replica(seat, Tuning.DEFAULT, member + 1, RecoveredState.EMPTY, this);
+        }
+
+        void submit(Submission submission) {
+            Authentic slice = inspector.inspect(submission, false).orElseThrow();
+            inputs.add(() -> replica.onSubmission(slice));
+        }
+
+        void turn() {
+            long start = THREADS.getCurrentThreadCpuTime();
+            replica.setTime(now, 1_800_000_000_000L + now / 1000);
+            inputs.forEach(Runnable::run);
+            replica.finishTurn();
+            busyNanos += THREADS.getCurrentThreadCpuTime() - start;
+            inputs.clear();
+            outputs.forEach(Runnable::run);
+            outputs.clear();
+        }
+
+        private void deliver(int to, PeerMessage message) {
+            Node peer = nodes.get(to);
+            try {
+                Inspected inspected =
+                        peer.inspector.inspect(member, ByteReader.decode(message.encode(), PeerMessage::read));
+                peer.inputs.add(() -> peer.replica.onPeerMessage(inspected));
+            } catch (InvalidProofException e) {
+                throw new AssertionError("An honest message failed inspection", e);
+            }
+        }
+
+        private void deliverToAll(PeerMessage message) {
+            IntStream.range(0, 7).filter(to -> to != member).forEach(to -> deliver(to, message));
+        }
+
+        @Override
+        public void send(int to, PeerMessage message) {
+            outputs.add(() -> deliver(to, message));
+        }
+
+        @Override
+        public void broadcast(PeerMessage message) {
+            outputs.add(() -> deliverToAll(message));
+        }
+
+        @Override
+        public void flush(Flush flush) {
+            outputs.add(() -> {
+                List<Envelope> envelopes = notary.seal(flush);
+                envelopes.forEach(this::deliverToAll);
+                inputs.add(() -> replica.onFlushed(envelopes));
+            });
+        }
+
+        @Override
+        public void certified(List<Batch> path, Supplier<CertifiedRange> range) {
+            batches += path.size();
+        }
+
+        @Override
+        public void refused(SliceHeader slice, Refusal reason) {
+            throw new AssertionError("A slice was refused: " + reason);
+        }
+
+        @Override
+        public void serveHistory(int to, HistoryQuery query) {}
+
+        @Override
+        public void passed(SliceHeader slice) {}
+
+        @Override
+        public void governanceCommitted(long height) {}
+
+        @Override
+        public void standingChanged(Standing standing) {}
+
+        @Override
+        public void note(String event) {}
+    }
+}
