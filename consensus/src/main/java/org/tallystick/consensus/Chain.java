@@ -252,18 +252,6 @@ final class Chain {
         onHeadMoved();
     }
 
-    /** See {@link Prefetch}. */
-    long touch() {
-        return backed.isEmpty() ? certified.hash().a() : backed.getFirst().chargedTo();
-    }
-
-    long touch(Batch batch) {
-        return sequences.touch(batch.slices())
-                + summary.touch()
-                + batch.hash().a()
-                + batch.header().parent().a();
-    }
-
     private void onHeadMoved() {
         certifiedHeight = certified.height();
         checkpointDueAtMillis = summary.checkpointDueAtMillis(retention);

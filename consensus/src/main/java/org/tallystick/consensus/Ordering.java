@@ -21,7 +21,6 @@ final class Ordering {
     private final Rounds rounds;
     private final Settlement settlement;
     private final int quorum;
-    private final Prefetch prefetch = new Prefetch();
 
     Ordering(Context context, Partitions partitions, Rounds rounds, Settlement settlement) {
         this.context = context;
@@ -139,10 +138,7 @@ final class Ordering {
     }
 
     private void advance(Round round) {
-        prefetch.partitionsOf(round);
-        if (round.tally(Phase.ATTEST).isFull() || !round.tally(Phase.PREPARE).isFull()) {
-            prefetch.logsOf(round);
-        }
+
         var proofs = new Proofs(round);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {

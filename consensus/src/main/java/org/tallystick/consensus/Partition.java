@@ -269,14 +269,6 @@ final class Partition {
         }
     }
 
-    /** See {@link Prefetch}. */
-    long touch() {
-        return chain.touch()
-                + backlogs.size()
-                + timers.unfinishedSince
-                + (slots.isEmpty() || slots.getFirst().isClosed ? 0 : 1);
-    }
-
     void markChanged() {
         if (!isChanged) {
             isChanged = true;

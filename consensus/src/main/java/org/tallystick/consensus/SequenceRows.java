@@ -86,12 +86,6 @@ final class SequenceRows {
         return row;
     }
 
-    /** See {@link Prefetch}. */
-    long touch(PublisherId publisher) {
-        int row = firstPlaceOf(publisher);
-        return get(row, KEY) + (publishers[row] == null ? 0 : 1);
-    }
-
     private int firstPlaceOf(PublisherId publisher) {
         return (int) (publisher.fingerprint() * mixer >>> 40) & (capacity - 1);
     }

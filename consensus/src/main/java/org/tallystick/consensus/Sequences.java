@@ -157,9 +157,4 @@ final class Sequences {
         }
         return SequenceTree.ofLeaves(Arrays.copyOf(leaves, count));
     }
-
-    /** See {@link Prefetch}. */
-    long touch(List<Slice> slices) {
-        return slices.isEmpty() ? 0 : rows.touch(slices.getFirst().header().publisher());
-    }
 }

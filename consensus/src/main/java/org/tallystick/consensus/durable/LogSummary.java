@@ -94,11 +94,6 @@ public final class LogSummary implements Encodable {
                 history.copy(), marks, start, totalBytes, unsealedBytes, unsealedSinceMillis, lastCheckpointMillis);
     }
 
-    /** Reads what {@link #add} will, to bring it into the cache. The result means nothing. */
-    public long touch() {
-        return history.touch();
-    }
-
     /** The trim point. */
     public Snapshot start() {
         return start;

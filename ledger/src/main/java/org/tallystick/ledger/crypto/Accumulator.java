@@ -70,11 +70,6 @@ public final class Accumulator implements Encodable {
         return Long.bitCount(size) * Digest.BYTES;
     }
 
-    /** Reads what {@link #append} will, to bring it into the cache. The result means nothing. */
-    public long touch() {
-        return size == 0 ? 0 : peaks[usedBytes() - 1];
-    }
-
     public Digest root() {
         if (size == 0) {
             return EMPTY_ROOT;
