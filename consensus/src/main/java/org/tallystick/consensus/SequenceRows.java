@@ -39,7 +39,7 @@ final class SequenceRows {
     private int used;
 
     SequenceRows(long secret) {
-        mixer = secret * 0x9e3779b97f4a7c15L | 1;
+        mixer = (secret * 0x9e3779b97f4a7c15L) | 1;
     }
 
     int capacity() {
@@ -87,7 +87,7 @@ final class SequenceRows {
     }
 
     private int firstPlaceOf(PublisherId publisher) {
-        return (int) (publisher.fingerprint() * mixer >>> 40) & (capacity - 1);
+        return (int) ((publisher.fingerprint() * mixer) >>> 40) & (capacity - 1);
     }
 
     /** The publisher's row, or else the free one where it would go. */

@@ -56,7 +56,7 @@ public final class PublisherId implements Encodable {
     public static PublisherId read(ByteReader in) {
         // The last eight bytes are the end of a key, and the instance.
         int length = BYTES_BESIDE_NAME + in.peekU16(1);
-        int slot = (int) (in.peekI64(length - Long.BYTES) * MIXER >>> 48);
+        int slot = (int) ((in.peekI64(length - Long.BYTES) * MIXER) >>> 48);
         // Two places for each, or a few busy publishers would keep pushing each other out.
         for (int other = 0; other < 2; other++) {
             PublisherId recent = RECENT[slot ^ other];
@@ -76,7 +76,10 @@ public final class PublisherId implements Encodable {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return this == other || (other instanceof PublisherId that && Arrays.equals(encoded, that.encoded));
+        return this == other
+                || (other instanceof PublisherId that
+                        && fingerprint == that.fingerprint
+                        && Arrays.equals(encoded, that.encoded));
     }
 
     @Override
