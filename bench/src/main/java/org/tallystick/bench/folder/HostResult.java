@@ -45,6 +45,8 @@ public record HostResult(
      * @param fromEpochMs when it had taken hold
      * @param toEpochMs when it was about to be lifted
      * @param leaders by partition, who led it just before; -1 where unknown
+     * @param leadersAfter the same at its end, if it aims to depose leaders; otherwise empty
      */
-    public record FaultRecord(int index, long fired, long fromEpochMs, long toEpochMs, int[] leaders) {}
+    public record FaultRecord(
+            int index, long fired, long fromEpochMs, long toEpochMs, int[] leaders, int[] leadersAfter) {}
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import org.tallystick.adversary.Fault;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.RunClock;
@@ -54,7 +55,9 @@ final class FaultTimeline {
         nodes.end(fault);
         System.err.printf(
                 "%.1f s: %s %s ends%n", clock.micros() / 1e6, fault.action().label(), fault.members());
-        return Optional.of(new HostResult.FaultRecord(fault.index(), nodes.fired(fault), from, to, leaders.join()));
+        int[] after = fault.action() == Fault.SPAM ? nodes.leaders(layout.topics()) : new int[0];
+        return Optional.of(
+                new HostResult.FaultRecord(fault.index(), nodes.fired(fault), from, to, leaders.join(), after));
     }
 
     private void lookUpLeaders(CompletableFuture<int[]> leaders) {

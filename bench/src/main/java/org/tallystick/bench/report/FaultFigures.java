@@ -26,6 +26,7 @@ final class FaultFigures implements Traffic {
     private final FaultSpec fault;
     private final long fired;
     private final int[] leaders;
+    private final int @Nullable [] leadersAfter;
     private final boolean[] listed = new boolean[Workload.MEMBERS];
     private final long warmupMicros;
     private final long fromMicros;
@@ -45,11 +46,12 @@ final class FaultFigures implements Traffic {
     private final long[][] firstDelivered;
 
     /** @param leaders by partition, who led it when the fault began; -1 where unknown */
-    FaultFigures(Layout layout, FaultSpec fault, long fired, int[] leaders) {
+    FaultFigures(Layout layout, FaultSpec fault, long fired, int[] leaders, int @Nullable [] leadersAfter) {
         this.layout = layout;
         this.fault = fault;
         this.fired = fired;
         this.leaders = leaders;
+        this.leadersAfter = leadersAfter;
         fault.members().forEach(member -> listed[member] = true);
         Interval during = fault.during();
         warmupMicros = Workload.micros(layout.workload().warmup());
@@ -207,8 +209,20 @@ final class FaultFigures implements Traffic {
                         .filter(this::isLedByListed)
                         .count(),
                 (int) Arrays.stream(leaders).filter(leader -> leader < 0).count(),
+                othersDeposed(),
                 split(ledByListed),
                 split(ledByOthers));
+    }
+
+    private @Nullable Integer othersDeposed() {
+        int[] after = leadersAfter;
+        return after == null
+                ? null
+                : (int) IntStream.range(0, leaders.length)
+                        .filter(partition -> leaders[partition] >= 0
+                                && !isLedByListed(partition)
+                                && after[partition] != leaders[partition])
+                        .count();
     }
 
     private Report.Split split(Series series) {

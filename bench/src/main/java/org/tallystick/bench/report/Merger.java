@@ -75,7 +75,11 @@ public final class Merger {
         int[] leaders =
                 mostNamed(records.stream().map(HostResult.FaultRecord::leaders).toList());
         long fired = records.stream().mapToLong(HostResult.FaultRecord::fired).sum();
-        return new FaultFigures(layout, fault, fired, leaders);
+        List<int[]> after = records.stream()
+                .map(HostResult.FaultRecord::leadersAfter)
+                .filter(each -> each.length > 0)
+                .toList();
+        return new FaultFigures(layout, fault, fired, leaders, after.isEmpty() ? null : mostNamed(after));
     }
 
     /** Machines may disagree about a leader that is just changing. */

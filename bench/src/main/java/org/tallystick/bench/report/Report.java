@@ -147,6 +147,7 @@ public record Report(
      */
     public record ReturningGroup(int group, double catchUpSeconds, long skipped, long[] lagMessages) {}
 
+    /** @param othersDeposed partitions that lost a leader who was not listed; null unless the fault aims at that */
     public record FaultReport(
             @JsonProperty("do") String action,
             double at,
@@ -161,6 +162,7 @@ public record Report(
             long othersSamples,
             int partitionsLed,
             int partitionsWithUnknownLeader,
+            @Nullable Integer othersDeposed,
             Split ledByListed,
             Split ledByOthers) {}
 

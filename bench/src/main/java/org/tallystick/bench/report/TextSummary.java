@@ -110,6 +110,9 @@ public final class TextSummary {
             warnings.add("Not every message arrived: %s failed, and %s deliveries are missing."
                     .formatted(count(totals.failed()), count(totals.undelivered())));
         }
+        if (report.run().readBackFrom().isEmpty()) {
+            warnings.add("The log was not read back, so a member that lost messages would go unnoticed.");
+        }
         if (report.generator().bottleneck()) {
             warnings.add("The generator was a bottleneck: "
                     + String.join("; ", report.generator().reasons()) + ".");

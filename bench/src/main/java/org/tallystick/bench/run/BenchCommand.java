@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.goals.TargetsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "tally bench",
         sortOptions = false,
-        subcommands = BacklogCommand.class,
+        subcommands = {BacklogCommand.class, TargetsCommand.class},
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
         commandListHeading = "%nThe parts of a run, for several machines (see docs/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")

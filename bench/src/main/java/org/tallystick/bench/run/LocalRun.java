@@ -65,7 +65,9 @@ final class LocalRun {
             await("the topics", () -> !topics.isAlive());
 
             runLoad();
-            readBack();
+            if (!plan.readBackFrom().isEmpty()) {
+                readBack();
+            }
             workshop.stopChildren();
             progress.show("Checking the history");
         } finally {

@@ -32,6 +32,9 @@ final class PlanOptions {
     @Option(names = "--load-processes", paramLabel = "N", description = "By default, as many as files and rates need.")
     private @Nullable Integer loadProcesses;
 
+    @Option(names = "--skip-read-back", description = "Quicker, but does not check what the members hold at the end.")
+    private boolean skipReadBack;
+
     Plan plan(Path workloadFile, List<String> hosts) throws IOException {
         if (!Files.isRegularFile(workloadFile)) {
             throw new IllegalArgumentException(
@@ -55,7 +58,7 @@ final class PlanOptions {
                 shareVerification,
                 cohorts.choose(loadProcesses),
                 hosts,
-                Targets.named(target).membersToReadBack(workload));
+                skipReadBack ? List.of() : Targets.named(target).membersToReadBack(workload));
     }
 
     private static double positive(String option, @Nullable Number given, double otherwise) {

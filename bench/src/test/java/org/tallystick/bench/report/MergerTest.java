@@ -1,5 +1,6 @@
 package org.tallystick.bench.report;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -31,6 +32,7 @@ import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.bench.workload.WorkloadParser;
 import org.tallystick.checker.Verdict;
 import org.tallystick.checker.Violation;
 
@@ -124,7 +126,15 @@ class MergerTest {
                                         1024.0 * m,
                                         Collections.nCopies(105, new HostResult.Second(m, 1, m, 0, m, 10 * m, m))))
                                 .toList(),
-                        List.of(new HostResult.FaultRecord(0, 9, 0, 0, leaders)),
+                        List.of(new HostResult.FaultRecord(
+                                0,
+                                9,
+                                0,
+                                0,
+                                leaders,
+                                IntStream.of(leaders)
+                                        .map(leader -> leader == 3 || leader == 4 ? 5 : leader)
+                                        .toArray())),
                         leaders,
                         null));
     }
@@ -172,6 +182,51 @@ class MergerTest {
         assertThat(json(report).at("/streams/s/offered").longValue()).isEqualTo(offered);
         assertThat(report.generator().bottleneck()).isFalse();
         assertThat(report.exitCode()).isZero();
+    }
+
+    @Test
+    void costsArePerMessageAfterTheWarmUp() throws IOException {
+        Report.Costs costs = run(LIVE, "", (_, _, _) -> 10_000).costs();
+
+        assertThat(costs.messages()).isCloseTo(200 * 90, withinPercentage(3));
+        assertThat(costs.messagesPerBrokerCpuSecond()).isEqualTo(costs.messages() / (21.0 * 95));
+        assertThat(costs.clientCpuMicrosPerMessage()).isEqualTo(2e6 * 95 / costs.messages());
+        assertThat(costs.signatureChecks()).isEqualTo(210 * 95);
+        assertThat(costs.signingsPerMessage()).isEqualTo(21.0 * 95 / costs.messages());
+    }
+
+    @Test
+    void theFloorIsFiveTripsAndWaitsForNoMoreThanAQuorum() throws IOException {
+        Report.Floor floor = requireNonNull(run(LIVE, "rtt_ms: [40, 40, 40, 40, 40, 40, 40]", (_, _, _) -> 150_000)
+                .floor());
+        assertThat(floor.p99Ms()).isCloseTo(100, withinPercentage(1));
+        assertThat(floor.p99Ratio()).isCloseTo(1.5, withinPercentage(2));
+
+        var twoFarAway = new FloorFigures(
+                new Layout(WorkloadParser.parse(Workloads.yaml(LIVE, "rtt_ms: [40, 40, 40, 40, 40, 360, 360]"))),
+                new int[0]);
+        assertThat(twoFarAway.micros(0, 0, 1)).isEqualTo(4 * 20_000);
+        assertThat(twoFarAway.micros(5, 0, 6)).isEqualTo(100_000 + 3 * 20_000 + 100_000);
+    }
+
+    @Test
+    void theWorstFiveSecondsAfterSubscribersReturnAreHeldAgainstTheTimeBefore() throws IOException {
+        Report report = run(
+                STREAM + "subscribers: [{copies: 1, split: 7}, {copies: 1, split: 7, offline: [[20, 60]]}]",
+                "",
+                (message, _, reader) -> !reader.isLive()
+                        ? SECOND
+                        : new Interval(80, 81).contains(message.intendedMicros()) ? 70_000 : 10_000);
+        Report.Disturbance felt = requireNonNull(report.duringCatchUp());
+
+        assertThat(felt.liveBeforeP99Ms()).isCloseTo(10, withinPercentage(1));
+        assertThat(felt.liveWorstP99Ms()).isCloseTo(70, withinPercentage(1));
+    }
+
+    @Test
+    void onlyLeadersThatAreNotListedCountAsDeposed() throws IOException {
+        assertThat(run(LIVE, PAUSE, (_, _, _) -> 10_000).faults().getFirst().othersDeposed())
+                .isEqualTo(2);
     }
 
     @Test
