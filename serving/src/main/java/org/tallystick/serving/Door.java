@@ -18,11 +18,6 @@ import org.tallystick.ledger.log.Limits;
  * each member's apps, and a liar jams only its own (P6).
  */
 final class Door {
-    /** What one connection may have in the ordinary window. */
-    static final int ORDINARY_SHARE_BYTES = 128 * Limits.KIB;
-
-    static final int ORDINARY_FLOOR_BYTES_PER_NODE = 2 * Limits.MIB;
-    static final int BULK_FLOOR_BYTES_PER_NODE = 256 * Limits.KIB;
     static final long ORDINARY_SLACK_MICROS = 120_000;
     static final long BULK_SLACK_MICROS = 10_000;
 
@@ -54,8 +49,8 @@ final class Door {
         // Guests tend to arrive in the middle of trouble, and would take its delay for the usual one.
         usualDelay = new UsualDelay(main == null ? null : main.usualDelay);
         int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
-        ordinary = new Window(ORDINARY_FLOOR_BYTES_PER_NODE / parts, ORDINARY_SLACK_MICROS, usualDelay);
-        bulk = new Window(BULK_FLOOR_BYTES_PER_NODE / parts, BULK_SLACK_MICROS, usualDelay);
+        ordinary = new Window(shard.doorSizes.ordinaryFloorBytes() / parts, ORDINARY_SLACK_MICROS, usualDelay);
+        bulk = new Window(shard.doorSizes.bulkFloorBytes() / parts, BULK_SLACK_MICROS, usualDelay);
         maxWaitingBytes = MAX_WAITING_BYTES_PER_NODE / parts;
     }
 

@@ -147,7 +147,7 @@ final class Intake {
     }
 
     private boolean isWithinShare(int costBytes) {
-        return ordinaryBytes + costBytes <= Door.ORDINARY_SHARE_BYTES;
+        return ordinaryBytes + costBytes <= shard.doorSizes.ordinaryShareBytes();
     }
 
     private static int costOf(Authentic slice) {

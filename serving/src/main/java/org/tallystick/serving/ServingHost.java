@@ -11,6 +11,11 @@ public interface ServingHost {
     /** Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again. */
     boolean submit(Authentic slice);
 
+    /** Asked only while serving is set up. */
+    default DoorSizes doorSizes() {
+        return DoorSizes.DEFAULT;
+    }
+
     /** Runs a task that may wait for the disk, on another thread. A shard has at most 16 unfinished. Drops none. */
     void read(Runnable task);
 

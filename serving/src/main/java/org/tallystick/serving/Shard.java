@@ -30,6 +30,7 @@ public final class Shard {
     final ShardThread thread;
     final Counters counters;
     final History history;
+    final DoorSizes doorSizes;
     final DiskReads promptReads;
     final DiskReads backlogReads;
     final Feeds feeds;
@@ -71,6 +72,7 @@ public final class Shard {
         this.unread = new Unread(shardCount);
         this.acknowledgements = new Acknowledgements(counters);
         this.doors = new Door[seat.size()];
+        this.doorSizes = host.doorSizes();
         var main = new Door(this, shardCount, null);
         Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
         this.writePace = new WritePace(this, main.usualDelay);

@@ -158,7 +158,7 @@ class AdmissionTest {
 
     private void fillBulkWindow() {
         FakeClient client = node.connect(node.bank);
-        for (int i = 0; i < Door.BULK_FLOOR_BYTES_PER_NODE / BULK_BYTES; i++) {
+        for (int i = 0; i < DoorSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
             client.publish(bulk(node.bank, FROZEN, i));
         }
     }

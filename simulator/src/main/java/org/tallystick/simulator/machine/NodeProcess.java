@@ -30,6 +30,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.DoorSizes;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
 import org.tallystick.serving.ServingHost;
@@ -46,6 +47,8 @@ import org.tallystick.storage.Store;
  * threads are events with random delays.
  */
 final class NodeProcess implements ServingEffects {
+    private static final DoorSizes NARROW_DOOR = new DoorSizes(6_000, 8_000, 4_000);
+
     private final Stage stage;
     private final World world;
     private final Machine machine;
@@ -284,6 +287,12 @@ final class NodeProcess implements ServingEffects {
         public boolean submit(Authentic slice) {
             give(() -> replica.onSubmission(slice));
             return true;
+        }
+
+        /** The few simulated apps would never wait at a door of the usual size. */
+        @Override
+        public DoorSizes doorSizes() {
+            return machine.member() % 2 == 0 ? DoorSizes.DEFAULT : NARROW_DOOR;
         }
 
         @Override
