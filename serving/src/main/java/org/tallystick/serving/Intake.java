@@ -1,10 +1,12 @@
 package org.tallystick.serving;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.wire.Refusal;
@@ -22,7 +24,9 @@ final class Intake {
     private final Session session;
     private final Shard shard;
     private final Door door;
-    private final ArrayDeque<Authentic> waiting = new ArrayDeque<>(0);
+    /** By digest, oldest first. */
+    private final SequencedMap<Digest, Authentic> waiting = new LinkedHashMap<>(2);
+
     private final List<Window.Ticket> tickets = new ArrayList<>(2);
     private long ordinaryBytes;
     private long waitingBytes;
@@ -41,10 +45,16 @@ final class Intake {
         if (waiting.isEmpty() && door.isOpen(isOrdinary)) {
             return submit(slice, costBytes, isOrdinary ? door.ordinary : door.bulk);
         }
+        Digest digest = slice.submission().slice().digest();
+        if (waiting.containsKey(digest)) {
+            // Clients send again what is late. A second copy would double the queue, and cost a read of the log to
+            // answer.
+            return true;
+        }
         if (door.isFull()) {
             return false;
         }
-        waiting.add(slice);
+        waiting.put(digest, slice);
         countWaiting(costBytes);
         shard.counters.slicesHeld.increment();
         if (waiting.size() == 1) {
@@ -54,12 +64,12 @@ final class Intake {
     }
 
     boolean isNextOrdinary() {
-        return isWithinShare(costOf(waiting.element()));
+        return isWithinShare(costOf(waiting.firstEntry().getValue()));
     }
 
     /** It has left the door's queue, and joins it again if more is waiting. */
     void admitNext(Window window) {
-        Authentic slice = waiting.remove();
+        Authentic slice = waiting.pollFirstEntry().getValue();
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
         if (!submit(slice, costBytes, window)) {
@@ -103,7 +113,8 @@ final class Intake {
 
     /** P5: a node without a quorum takes no publishes. */
     void refuseWaiting() {
-        waiting.forEach(slice -> session.publishing.refuse(slice.submission().header(), Refusal.UNAVAILABLE));
+        waiting.values()
+                .forEach(slice -> session.publishing.refuse(slice.submission().header(), Refusal.UNAVAILABLE));
         dropWaiting();
     }
 

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -145,6 +147,20 @@ class AdmissionTest {
     }
 
     @Test
+    void aSliceSentAgainWhileItWaitsGoesInOnce() {
+        fillBulkWindow();
+        node.submitted.clear();
+        FakeClient impatient = node.connect(node.customs);
+        Submission slice = bulk(node.customs, HEALTHY, 0);
+        impatient.publish(slice);
+        impatient.publish(slice);
+
+        node.runFor(4 * Window.WRITE_OFF_MICROS);
+
+        assertThat(node.submitted).hasSize(1);
+    }
+
+    @Test
     void whatWaitsIsRefusedOnceTheNodeIsCutOff() {
         fillBulkWindow();
         FakeClient late = node.connect(node.customs);
@@ -187,17 +203,18 @@ class AdmissionTest {
         }
     }
 
-    /** Sends one slice again and again, which the model exchange does not mind, for as long as its socket is read. */
+    /** Sends at a steady rate, for as long as its socket is read. */
     private final class Sender {
         final FakeClient client;
-        private final Submission slice;
+        private final IntFunction<Submission> slices;
         private final long gapMicros;
         private long dueMicros = node.nowMicros;
         private int offered;
 
         Sender(FakeNode.App app, int bytes, long gapMicros, int partition) {
             client = node.connect(app);
-            slice = node.slice(app, app.keys().signing(), partition, 0, List.of(new byte[bytes]));
+            var records = Records.of(List.of(new byte[bytes]));
+            slices = sequence -> node.slice(app, app.keys().signing(), partition, sequence, records);
             this.gapMicros = gapMicros;
             senders.add(this);
         }
@@ -206,7 +223,7 @@ class AdmissionTest {
             for (; dueMicros <= node.nowMicros; dueMicros += gapMicros) {
                 offered++;
                 if (!client.isPaused) {
-                    client.publish(slice);
+                    client.publish(slices.apply(offered));
                 }
             }
         }

@@ -143,7 +143,10 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     Submission slice(App app, SigningKey signer, int partition, long firstSequence, List<byte[]> bodies) {
-        var records = Records.of(bodies);
+        return slice(app, signer, partition, firstSequence, Records.of(bodies));
+    }
+
+    Submission slice(App app, SigningKey signer, int partition, long firstSequence, Records records) {
         var header = new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root());
         Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
                 .getFirst();
