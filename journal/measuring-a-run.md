@@ -34,3 +34,23 @@ All rows are `peak.yaml`, shortened, at `--scale 0.02 --share-verification`, wit
 
 The runner now gives each JVM that shares a machine the last setting, scaled to the machine. A node alone on its machine gets no option.
 Why overload turned into collapse is in [surviving-overload.md](surviving-overload.md).
+
+**Clients that spoil each other's figures.** In `flood.yaml` the generator offered the ordinary traffic 40 to 130 ms late at p99 while the
+flooder ran, which alone missed the target of 100 ms. They shared driver threads, client loops and a heap, as they never would in life. The
+same held for subscribers with a backlog. Each stream, and its returning subscribers, now has processes of its own. They still share the
+processors with everything else: a lower priority would have hidden that, and was not tried.
+
+**The generator's own cost.** A driver thread used to wake for each message, and then woke a client's loop, which was the dearer part. It now
+works on a tick of 1 ms, from a timing wheel. That adds half a millisecond to the average latency, and is not subtracted.
+
+| `peak.yaml` at 25,000 messages a second | Driver threads, with the library's work on them |
+|---|---|
+| A wake-up for each message, 440 clients | 0.22 cores |
+| A tick of 1 ms, 17,200 clients, after the library had been made cheaper too | 0.07 cores |
+
+All of the runner's own code, with the history, the fingerprints and the rows, then took 0.32 cores at 25,000 messages a second and 0.51 at
+40,000: 2.6 us for each message or delivery. The guess had been several times that, so the recording was left as it is. The wrappers that
+inject faults took 0.19 cores in all seven nodes at 12,500 messages a second, most of it to remember what each subscriber had been shown.
+
+**A slow read-back.** It took 25 to 30 s of each run, with the machine idle. Seven cold JVMs were suspected and became one, to no effect.
+The nodes took their own checkpoints for live traffic, and paced the readers to protect it.

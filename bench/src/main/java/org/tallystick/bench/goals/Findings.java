@@ -62,7 +62,8 @@ final class Findings {
         line.put("violations", number("/summary/violations"));
         line.put(
                 "problems",
-                (double) report.path("problems").size() + faults.stream()
+                (double) report.path("problems").size()
+                        + faults.stream()
                                 .filter(fault -> fault.path("fired").longValue() == 0)
                                 .count());
         line.put("broker_cpu_s", number("/summary/broker_cpu_seconds"));

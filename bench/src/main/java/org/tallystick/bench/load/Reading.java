@@ -64,15 +64,14 @@ final class Reading implements Subscriber.Listener {
             seen.deliveries.append(
                     plan.index(),
                     delivery.partition(),
-                    layout.publishers().get(stamp.publisher()).home(),
+                    layout.homeOf(stamp.publisher()),
                     stamp.intendedMicros(),
                     Math.max(0, now - stamp.intendedMicros()));
         }
     }
 
     private boolean isPlausible(Payload.Stamp stamp) {
-        return stamp.publisher() >= 0
-                && stamp.publisher() < layout.publishers().size()
+        return layout.homeOf(stamp.publisher()) >= 0
                 && stamp.intendedMicros() >= 0
                 && stamp.intendedMicros() <= Workload.micros(layout.workload().seconds());
     }

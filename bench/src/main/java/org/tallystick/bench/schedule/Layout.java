@@ -22,6 +22,9 @@ public final class Layout {
     private final List<TopicSpec> topics = new ArrayList<>();
     private final List<PublisherPlan> publishers = new ArrayList<>();
     private final List<SubscriberPlan> subscribers = new ArrayList<>();
+    /** By publisher. Every delivery looks one up, and a plan would be a cache miss. */
+    private final byte[] homes;
+
     private final Map<TopicSpec, Weights> partitionWeights = new HashMap<>();
     /** By partition. */
     private final List<StreamPlan> streamOf = new ArrayList<>();
@@ -43,6 +46,8 @@ public final class Layout {
                 addCopy(stream, copy);
             }
         }
+        homes = new byte[publishers.size()];
+        publishers.forEach(publisher -> homes[publisher.index()] = (byte) publisher.home());
     }
 
     private void addTopic(StreamPlan stream, double share) {
@@ -115,6 +120,11 @@ public final class Layout {
 
     public List<SubscriberPlan> subscribers() {
         return Collections.unmodifiableList(subscribers);
+    }
+
+    /** The home of a publisher, or -1 if there is none with that number. */
+    public int homeOf(int publisher) {
+        return publisher >= 0 && publisher < homes.length ? homes[publisher] : -1;
     }
 
     public int partitionCount() {
