@@ -40,6 +40,11 @@ public final class ClientRuntime implements AutoCloseable {
         helpers.allowCoreThreadTimeOut(true);
     }
 
+    /** Sockets and TLS are over half of a fast reader's serial work, so a lone client has a second thread for them. */
+    static ClientRuntime forOneClient() {
+        return new ClientRuntime(2);
+    }
+
     /** Returns at once. Connections are made when there is work. To override addresses, change the profile's roster. */
     public TallyClient connect(ClientProfile profile, ClientOptions options) {
         return connect(identityOf(profile), homedBy(profile, options));
@@ -58,11 +63,15 @@ public final class ClientRuntime implements AutoCloseable {
                     "The credential of app '" + identity.credential().app().name() + "' is not valid in exchange '"
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
-        var client = new TallyClient(
-                this,
-                ownsRuntime,
+        Loop loop = transport.nextLoop();
+        var driver = new Driver(
+                transport,
+                timers.get(loop.index()),
+                ownsRuntime ? transport.nextLoop() : loop,
+                helpers,
                 identity,
-                new Driver(transport, timers.get(transport.nextLoop().index()), helpers, identity, options));
+                options);
+        var client = new TallyClient(this, ownsRuntime, identity, driver);
         clients.add(client);
         return client;
     }

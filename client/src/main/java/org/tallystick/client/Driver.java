@@ -39,6 +39,7 @@ final class Driver implements Runnable {
 
     private final Loop loop;
     private final Timers timers;
+    private final boolean ownsSockets;
 
     /** What other threads have submitted, newest first. Whoever finds it empty asks for a turn. */
     private volatile @Nullable Input newest;
@@ -51,13 +52,21 @@ final class Driver implements Runnable {
     private boolean isInTurn;
     private boolean willContinue;
 
-    Driver(Transport transport, Timers timers, Executor helpers, Identity identity, ClientOptions options) {
+    /** @param sockets the thread for its connections */
+    Driver(
+            Transport transport,
+            Timers timers,
+            Loop sockets,
+            Executor helpers,
+            Identity identity,
+            ClientOptions options) {
         ProofCache proofs = options.proofsOrNew();
         this.loop = timers.loop;
         this.timers = timers;
+        this.ownsSockets = sockets.equals(loop);
         var network = new TlsNetwork(
                 transport,
-                loop,
+                sockets,
                 identity,
                 receiver -> new FrameReader(this, receiver, helpers, identity.roster(), proofs));
         this.engine =
@@ -97,8 +106,13 @@ final class Driver implements Runnable {
         return result;
     }
 
-    /** Runs a task once the engine has finished its current turn, and so has completed its futures. */
-    void afterTurn(Runnable task) {
+    /** Whether its connections are on the engine's thread. */
+    boolean ownsSockets() {
+        return ownsSockets;
+    }
+
+    /** Runs a task on the engine's thread, once it has finished any current turn and so has completed its futures. */
+    void execute(Runnable task) {
         loop.execute(task);
     }
 

@@ -3,6 +3,7 @@ package org.tallystick.client;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ import org.tallystick.transport.TransportException;
  * Decodes one connection's frames for the engine, in order. Decoding a range is most of the work of checking it, as it
  * hashes every record. So large frames are decoded on helper threads, many at once, which also check the certificate to fill
  * the signature cache. The engine still verifies everything: the helpers only make that quick.
+ *
+ * <p>The connection may be on the engine's thread, or on another.
  */
 final class FrameReader implements ConnectionHandler {
     private static final int LARGE_FRAME_BYTES = 64 * Limits.KIB;
@@ -34,8 +37,8 @@ final class FrameReader implements ConnectionHandler {
 
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
-    /** With this many frames waiting, a small cache would forget their signatures before the engine came to them. */
-    private static final int DEEP_QUEUE_FRAMES = 16;
+    /** With this much waiting, a small cache would forget signatures before the engine came to them. */
+    private static final int DEEP_QUEUE_BYTES = Limits.MIB;
 
     private static final int DEEP_QUEUE_SIGNATURES = 4096;
 
@@ -53,11 +56,16 @@ final class FrameReader implements ConnectionHandler {
     private final Executor helpers;
     private final SignatureCache signatures;
     private final Verifier verifier;
+    private final boolean isOnEngineThread;
+
+    /** Guarded by this object's lock, unless the connection is on the engine's thread. */
     private final Deque<Slot> waiting = new ArrayDeque<>(1);
+
     private int waitingBytes;
 
     FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Roster roster, ProofCache proofs) {
         this.driver = driver;
+        this.isOnEngineThread = driver.ownsSockets();
         this.receiver = receiver;
         this.helpers = helpers;
         this.signatures = proofs.signatures();
@@ -70,11 +78,11 @@ final class FrameReader implements ConnectionHandler {
             onOwnedFrame(
                     connection,
                     ByteBuffer.allocate(payload.remaining()).put(payload).flip());
-        } else if (waiting.isEmpty()) {
+        } else if (isOnEngineThread && waiting.isEmpty()) {
             driver.setTime();
             decode(payload, false).accept(receiver);
         } else {
-            join(connection, payload).input = decode(payload, false);
+            join(connection, payload.remaining()).input = decode(payload, false);
         }
     }
 
@@ -84,24 +92,24 @@ final class FrameReader implements ConnectionHandler {
             onFrame(connection, payload);
             return;
         }
-        Slot slot = join(connection, payload);
+        Slot slot = join(connection, payload.remaining());
         helpers.execute(() -> {
             Consumer<Network.Receiver> input = engine -> engine.onClosed("this client failed to decode a frame");
             try {
                 input = decode(payload, true);
             } finally {
                 slot.input = input;
-                connection.loop().execute(() -> onFramesRead(connection));
+                driver.execute(() -> handOver(connection));
             }
         });
     }
 
-    private Slot join(Connection connection, ByteBuffer payload) {
-        var slot = new Slot(payload.remaining() + FRAME_OVERHEAD_BYTES);
+    private synchronized Slot join(Connection connection, int bytes) {
+        var slot = new Slot(bytes + FRAME_OVERHEAD_BYTES);
         waiting.add(slot);
         waitingBytes += slot.costBytes;
         connection.setReading(waitingBytes < MAX_WAITING_BYTES);
-        if (waiting.size() == DEEP_QUEUE_FRAMES) {
+        if (waitingBytes >= DEEP_QUEUE_BYTES) {
             signatures.growTo(DEEP_QUEUE_SIGNATURES);
         }
         return slot;
@@ -129,24 +137,47 @@ final class FrameReader implements ConnectionHandler {
 
     @Override
     public void onFramesRead(Connection connection) {
-        if (!waiting.isEmpty()) {
-            driver.setTime();
-            for (Slot first; (first = waiting.peek()) != null && first.input != null; ) {
-                waitingBytes -= waiting.remove().costBytes;
-                first.input.accept(receiver);
+        if (!isOnEngineThread) {
+            driver.execute(() -> handOver(connection));
+        } else if (waiting.isEmpty()) {
+            driver.run();
+        } else {
+            handOver(connection);
+        }
+    }
+
+    /** The application gets each large range while it is still in the cache. Frames that come meanwhile ask again. */
+    private void handOver(Connection connection) {
+        driver.setTime();
+        Slot next;
+        for (int left = waitingCount(); left > 0 && (next = takeDecoded(connection)) != null; left--) {
+            Objects.requireNonNull(next.input).accept(receiver);
+            if (next.costBytes >= LARGE_FRAME_BYTES) {
+                driver.run();
             }
-            connection.setReading(waitingBytes < MAX_WAITING_BYTES);
         }
         driver.run();
+    }
+
+    private synchronized int waitingCount() {
+        return waiting.size();
+    }
+
+    private synchronized @Nullable Slot takeDecoded(Connection connection) {
+        Slot first = waiting.peek();
+        if (first == null || first.input == null) {
+            return null;
+        }
+        waitingBytes -= waiting.remove().costBytes;
+        connection.setReading(waitingBytes < MAX_WAITING_BYTES);
+        return first;
     }
 
     @Override
     public void onClose(Connection connection, TransportException cause) {
         // The text may quote the node, and ends up on a terminal.
         String reason = String.valueOf(cause.getMessage()).replaceAll("\\p{C}", "?");
-        var last = new Slot(0);
-        last.input = engine -> engine.onClosed(reason);
-        waiting.add(last);
+        join(connection, 0).input = engine -> engine.onClosed(reason);
         onFramesRead(connection);
     }
 }

@@ -45,9 +45,9 @@ public final class TallyClient implements AutoCloseable {
         this.driver = driver;
     }
 
-    /** A client with a thread of its own. To run many, share a {@link ClientRuntime}. */
+    /** A client with threads of its own. To run many, share a {@link ClientRuntime}. */
     public static TallyClient connect(Identity identity, ClientOptions options) {
-        var runtime = new ClientRuntime(1);
+        var runtime = ClientRuntime.forOneClient();
         try {
             return runtime.connect(identity, options, true);
         } catch (RuntimeException e) {
@@ -182,7 +182,7 @@ public final class TallyClient implements AutoCloseable {
             isClosing = true;
             driver.submit(() -> {
                 driver.engine.close();
-                driver.afterTurn(() -> {
+                driver.execute(() -> {
                     runtime.forget(this);
                     closed.complete(null);
                     closers.forEach(Runnable::run);
