@@ -1,9 +1,8 @@
 package org.tallystick.client;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.tallystick.transport.Loop;
 
 /**
@@ -18,7 +17,7 @@ final class Timers {
     private static final long EPOCH_NANOS = System.nanoTime();
 
     final Loop loop;
-    private final Map<Long, List<Driver>> driversByTime = new HashMap<>();
+    private final Long2ObjectHashMap<List<Driver>> driversByTime = new Long2ObjectHashMap<>();
 
     Timers(Loop loop) {
         this.loop = loop;

@@ -34,7 +34,7 @@ class AgendaTest {
                 alarms.get(chosen).cancel();
                 due.remove(chosen);
             } else {
-                long delay = 1 + random.nextInt(200);
+                long delay = 1L + random.nextInt(200);
                 alarms.get(chosen).setIn(delay);
                 due.merge(chosen, now + delay, Math::min);
             }

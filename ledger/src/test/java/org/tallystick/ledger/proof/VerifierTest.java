@@ -115,6 +115,10 @@ class VerifierTest {
 
     @Test
     void noSingleChangedBitOfARangeIsAccepted() {
+        assertEveryChangedBitIsRejected();
+    }
+
+    private void assertEveryChangedBitIsRejected() {
         byte[] good = range(certificate).encode();
         for (int i = 0; i < good.length; i++) {
             byte[] bad = good.clone();
@@ -127,10 +131,14 @@ class VerifierTest {
     @Test
     void aBundleThatPassedBeforeLendsNothingToADamagedProofOfIt() throws InvalidProofException {
         verifier.verify(range(certificate));
-        noSingleChangedBitOfARangeIsAccepted();
-        fourVotesAreNotEnoughEvenIfOneIsRepeated();
-        aVoteCountsOnlyForTheLeavesThatItSupports();
-        aRootDoesNotPassForATreeOfAnotherSize();
+        assertEveryChangedBitIsRejected();
+        assertRejected(() -> verifier.verify(range(proof(roster, Phase.ATTEST, LeafSet.ALL, 0, 2, 3, 4))), "too few");
+        assertRejected(() -> verifier.verify(range(proof(roster, Phase.ATTEST, LeafSet.ALL, 0, 2, 3, 4, 4))), "twice");
+        var resized = new MerklePath(1, 4, certificate.path().siblings());
+        assertRejected(
+                () -> verifier.verify(
+                        range(new QuorumProof(Phase.ATTEST, certificate.leaf(), resized, certificate.votes()))),
+                "signature");
     }
 
     @Test
