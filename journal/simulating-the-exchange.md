@@ -86,6 +86,9 @@ bug. The seeds are those of commit 264d650, where all 24 took 255 s on ten threa
 | `unchecked-slices` | A follower takes the slices of a batch that comes with no admissions. | 5 | `P6_NO_FORGERY` |
 | `vote-before-sync` | The notary signs at once, and syncs the records only with the next flush. | 1 | `NO_STATEMENT_BEFORE_ITS_SYNC` |
 
+`tags-in-a-checked-topic` (seed 367, `SIGNED_WHERE_PROMISED`) and `doubt-taken-on-trust` (seed 2, `NO_APP_IS_FRAMED`) came
+later, with [tags in place of signatures](tags-in-place-of-signatures.md).
+
 Two needed more work. `log-start-unchecked` got through 3,000 seeds until the checks looked at the sequence numbers that a
 member stores when it jumps. The chance for that lie is rare: it was told 75 times in 10,000 seeds. Another bug, in
 which a home node did not show a late slice to the other members, was not caught in the 227 seeds tried, and is not on the list.

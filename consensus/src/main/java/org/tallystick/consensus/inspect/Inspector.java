@@ -3,12 +3,12 @@ package org.tallystick.consensus.inspect;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Succession;
@@ -129,7 +129,7 @@ public final class Inspector {
     private BitSet admittedEntries(Proposal proposal, boolean tagsSuffice, Inspected result)
             throws InvalidProofException {
         var admitted = new BitSet();
-        var partitions = new HashSet<Integer>();
+        var partitions = new IntHashSet(2 * proposal.entries().size());
         for (int i = 0; i < proposal.entries().size(); i++) {
             Proposal.Entry entry = proposal.entries().get(i);
             BatchHeader header = entry.batch().header();
