@@ -11,14 +11,15 @@ import org.tallystick.ledger.log.Limits;
  * not in the queues of leaders, links and disks, where it would delay everyone and get leaders deposed.
  *
  * <p>There are two ways in. Each connection may have a little in the ordinary window, which closes only when the exchange
- * is overloaded by such traffic alone. The rest goes through the bulk window, which closes as soon as a queue forms. So a
- * flood gets the capacity that is left, and ordinary traffic hardly waits behind it.
+ * is overloaded by such traffic alone. The rest goes through the bulk window, which closes as soon as a queue forms, if
+ * {@link TrafficMix} says that bulk is the cause. So a flood gets the capacity that is left, and ordinary traffic hardly
+ * waits behind it.
  *
  * <p>A member can invent any number of apps and jam a door with slices that can never be logged. So a shard has a door for
  * each member's apps, and a liar jams only its own (P6).
  */
 final class Door {
-    static final long ORDINARY_SLACK_MICROS = 120_000;
+    static final long ORDINARY_SLACK_MICROS = 200_000;
     static final long BULK_SLACK_MICROS = 10_000;
 
     /** From half of this on, a connection that has anything waiting is not read. Beyond all of it, slices are refused. */
@@ -35,6 +36,8 @@ final class Door {
     long waitingBytes;
 
     private final Shard shard;
+    private final int ordinaryFloorBytes;
+    private final int bulkFloorBytes;
     private final long maxWaitingBytes;
     /** Connections whose next slice is within their share. They take turns. */
     private final ArrayDeque<Intake> ordinaryQueue = new ArrayDeque<>();
@@ -49,8 +52,10 @@ final class Door {
         // Guests tend to arrive in the middle of trouble, and would take its delay for the usual one.
         usualDelay = new UsualDelay(main == null ? null : main.usualDelay);
         int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
-        ordinary = new Window(shard.doorSizes.ordinaryFloorBytes() / parts, ORDINARY_SLACK_MICROS, usualDelay);
-        bulk = new Window(shard.doorSizes.bulkFloorBytes() / parts, BULK_SLACK_MICROS, usualDelay);
+        ordinaryFloorBytes = shard.doorSizes.ordinaryFloorBytes() / parts;
+        bulkFloorBytes = shard.doorSizes.bulkFloorBytes() / parts;
+        ordinary = new Window(ordinaryFloorBytes, ORDINARY_SLACK_MICROS, usualDelay);
+        bulk = new Window(bulkFloorBytes, BULK_SLACK_MICROS, usualDelay);
         maxWaitingBytes = MAX_WAITING_BYTES_PER_NODE / parts;
     }
 
@@ -89,6 +94,7 @@ final class Door {
 
     /** Call whenever room may have come free. */
     void admit() {
+        bulk.resize(blend(ordinaryFloorBytes, bulkFloorBytes), blend(ORDINARY_SLACK_MICROS, BULK_SLACK_MICROS));
         ordinary.advanceTo(shard.nowMicros);
         bulk.advanceTo(shard.nowMicros);
         for (int i = bulkQueue.size() - 1; i >= 0; i--) {
@@ -98,13 +104,17 @@ final class Door {
         }
         while (true) {
             if (!ordinaryQueue.isEmpty() && ordinary.hasRoom()) {
-                ordinaryQueue.remove().admitNext(ordinary);
+                ordinaryQueue.remove().admitShare();
             } else if (!bulkQueue.isEmpty() && bulk.hasRoom()) {
-                bulkQueue.remove(indexOfLeastServed()).admitNext(bulk);
+                bulkQueue.remove(indexOfLeastServed()).admitOneInBulk();
             } else {
                 return;
             }
         }
+    }
+
+    private long blend(long lenient, long strict) {
+        return lenient - (long) ((lenient - strict) * shard.mix.bulkiness());
     }
 
     private int indexOfLeastServed() {

@@ -67,16 +67,31 @@ final class Intake {
         return isWithinShare(costOf(waiting.firstEntry().getValue()));
     }
 
-    /** It has left the door's queue, and joins it again if more is waiting. */
-    void admitNext(Window window) {
+    /** Its turn at the ordinary window. Were it one slice a turn, a busy publisher would wait many turns. */
+    void admitShare() {
+        do {
+            admitNext(door.ordinary);
+        } while (!waiting.isEmpty() && isNextOrdinary());
+        queueAgain();
+    }
+
+    void admitOneInBulk() {
+        admitNext(door.bulk);
+        queueAgain();
+    }
+
+    private void queueAgain() {
+        if (!waiting.isEmpty()) {
+            door.enqueue(this);
+        }
+    }
+
+    private void admitNext(Window window) {
         Authentic slice = waiting.pollFirstEntry().getValue();
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
         if (!submit(slice, costBytes, window)) {
             session.publishing.refuse(slice.submission().header(), Refusal.BUSY);
-        }
-        if (!waiting.isEmpty()) {
-            door.enqueue(this);
         }
     }
 

@@ -129,7 +129,7 @@ public final class Serving {
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turn.liveRanges, turn.sizeBytes);
+            host.onLiveTraffic(turn.slices, turn.sliceBytes);
             turn = new Turn();
         }
     }

@@ -28,8 +28,8 @@ public interface ServingHost {
         read(task::run);
     }
 
-    /** What one turn certified, lone checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
-    default void onLiveTraffic(int ranges, long bytes) {}
+    /** What one turn certified, checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
+    default void onLiveTraffic(int slices, long bytes) {}
 
     /** Runs a short task on the replica's thread. A connection has at most one unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);

@@ -40,6 +40,7 @@ public final class Shard {
     /** By the member that issued the app. */
     final Door[] doors;
 
+    final TrafficMix mix = new TrafficMix();
     final WritePace writePace;
     Heights heights;
     /** As of the last {@link #readClock}. */
@@ -108,6 +109,7 @@ public final class Shard {
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
+        mix.add(turn, nowMicros);
         for (Door door : doors) {
             door.admit();
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 
 /**
@@ -25,8 +26,10 @@ final class Turn {
     int[] publisherHashes = new int[32];
     /** What it keeps alive. */
     long sizeBytes;
-    /** How many of the announcements are more than a checkpoint. */
-    int liveRanges;
+    /** What it certifies, without checkpoints. */
+    int slices;
+
+    long sliceBytes;
 
     void add(Announcement announcement) {
         int index = announcements.size();
@@ -38,12 +41,15 @@ final class Turn {
         announcements.add(announcement);
         partitions[index] = announcement.partition;
         lastHeights[index] = announcement.lastHeight;
-        List<Slice> slices = announcement.batches.get(0).slices();
-        publisherHashes[index] = announcement.batches.size() == 1 && slices.size() == 1
-                ? slices.get(0).header().publisher().hashCode()
+        List<Slice> first = announcement.batches.get(0).slices();
+        publisherHashes[index] = announcement.batches.size() == 1 && first.size() == 1
+                ? first.get(0).header().publisher().hashCode()
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
-        liveRanges += slices.isEmpty() && announcement.batches.size() == 1 ? 0 : 1;
+        for (Batch batch : announcement.batches) {
+            slices += batch.slices().size();
+            sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
+        }
     }
 
     void add(Consumer<Shard> notice) {

@@ -35,10 +35,10 @@ final class Window {
     /** The rate is a mean over at least this long, so that one pause does not close the window. */
     private static final long MIN_MEMORY_MICROS = 250_000;
 
-    private final long floorBytes;
-    private final long slackMicros;
     private final UsualDelay usualDelay;
     private final ArrayDeque<Ticket> oldestFirst = new ArrayDeque<>();
+    private long floorBytes;
+    private long slackMicros;
     private long usedBytes;
     private double bytesPerMicro;
     private long ratedAtMicros;
@@ -48,6 +48,11 @@ final class Window {
         this.floorBytes = floorBytes;
         this.slackMicros = slackMicros;
         this.usualDelay = usualDelay;
+    }
+
+    void resize(long newFloorBytes, long newSlackMicros) {
+        floorBytes = newFloorBytes;
+        slackMicros = newSlackMicros;
     }
 
     /** The slice that is let in next may overfill it. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.inspect.Authentic;
@@ -39,10 +40,13 @@ class AdmissionTest {
         var quiet = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         runFor(SECONDS);
         var flood = new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
-        runFor(2 * SECONDS);
+        runFor(SECONDS / 5);
+        assertThat(longestQueueMicros).as("before it is known for a flood").isLessThan(120 * MILLIS);
+        longestQueueMicros = 0;
+        runFor(9 * SECONDS / 5);
 
         assertThat(flood.acknowledged() * BULK_BYTES).isGreaterThan(36_000_000);
-        assertThat(longestQueueMicros).isLessThan(70 * MILLIS);
+        assertThat(longestQueueMicros).isLessThan(40 * MILLIS);
         assertThat(quiet.unanswered()).isLessThan(8);
         assertThat(flood.client.refusals()).isEmpty();
         assertThat(flood.client.isPaused).as("it sends six times what fits").isTrue();
@@ -68,6 +72,19 @@ class AdmissionTest {
         runFor(2 * SECONDS);
 
         assertThat(moderate.unanswered()).isLessThan(8);
+    }
+
+    @Test
+    void aBusyPublisherIsNotBlamedForTheDelayOfOrdinaryTraffic() {
+        bytesPerMicro = 100;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        distanceMicros = 100 * MILLIS;
+        var busy = new Sender(node.bank, 2_000, MILLIS / 2, HEALTHY);
+        runFor(2 * SECONDS);
+
+        assertThat(busy.client.refusals()).isEmpty();
+        assertThat(busy.unanswered()).as("what it sends in one delay").isLessThan(210);
     }
 
     @Test
@@ -173,6 +190,8 @@ class AdmissionTest {
     }
 
     private void fillBulkWindow() {
+        node.certifyRange(HEALTHY, 1, Limits.MIB);
+        node.runShard();
         FakeClient client = node.connect(node.bank);
         for (int i = 0; i < DoorSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
             client.publish(bulk(node.bank, FROZEN, i));
@@ -214,7 +233,8 @@ class AdmissionTest {
         Sender(FakeNode.App app, int bytes, long gapMicros, int partition) {
             client = node.connect(app);
             var records = Records.of(List.of(new byte[bytes]));
-            slices = sequence -> node.slice(app, app.keys().signing(), partition, sequence, records);
+            UnaryOperator<Submission> tagger = node.tagger(app);
+            slices = sequence -> tagger.apply(node.slice(app, app.keys().signing(), partition, sequence, records));
             this.gapMicros = gapMicros;
             senders.add(this);
         }

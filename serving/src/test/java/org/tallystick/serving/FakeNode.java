@@ -4,11 +4,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
@@ -24,6 +26,7 @@ import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Admission;
@@ -84,6 +87,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     private final Random random = new Random(1);
     private final Seat seat;
+    private final AgreementSecret agreement;
     private final Inspector inspector;
     private final Map<Integer, ChainHead> heads = new TreeMap<>();
     private final List<Batch> everything = new ArrayList<>();
@@ -101,7 +105,8 @@ final class FakeNode implements ServingHost, ShardThread {
             nodes.add(new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address));
         }
         seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
-        inspector = new Inspector(seat, AgreementSecret.generate(random), new SignatureCache(16), () -> 0);
+        agreement = AgreementSecret.generate(random);
+        inspector = new Inspector(seat, agreement, new SignatureCache(16), () -> 0);
         customs = issue(seat.roster(), authorities, 0, "customs", random);
         bank = issue(seat.roster(), authorities, 0, "bank", random);
         guest = issue(seat.roster(), authorities, 1, "guest", random);
@@ -152,6 +157,19 @@ final class FakeNode implements ServingHost, ShardThread {
                 .getFirst();
         var slice = new Slice(header, authorship, records);
         return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+    }
+
+    /** Adds this node's tag. It takes only so many slices a second without one. */
+    UnaryOperator<Submission> tagger(App app) {
+        TagKey key = app.keys()
+                .agreement()
+                .agree(
+                        agreement.publicKey(),
+                        seat.roster().exchange(),
+                        app.credential().app())
+                .orElseThrow();
+        List<TagKey> keys = Collections.nCopies(seat.size(), key);
+        return untagged -> new Submission(untagged.slice(), Admission.of(app.credential(), keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {

@@ -56,8 +56,8 @@ public final class ServingSupport implements ServingHost {
     }
 
     @Override
-    public void onLiveTraffic(int ranges, long bytes) {
-        readers.onLiveTraffic(ranges, bytes);
+    public void onLiveTraffic(int slices, long bytes) {
+        readers.onLiveTraffic(slices, bytes);
     }
 
     @Override

@@ -9,21 +9,21 @@ import org.tallystick.ledger.log.Limits;
  * with little live traffic has nothing to protect, and lets them read at full speed.
  */
 final class BacklogPace {
-    private static final int BUSY_BATCHES_PER_SECOND = 500;
+    private static final int BUSY_SLICES_PER_SECOND = 500;
     private static final int BYTES_PER_LIVE_BYTE = 2;
     private static final long MAX_BURST_BYTES = Limits.MIB;
     private static final long WINDOW_NANOS = 250_000_000;
 
     private final double bytesPerNano;
     // Only the replica's thread writes these, and it never waits for a reader.
-    private final AtomicLong liveBatches = new AtomicLong();
+    private final AtomicLong liveSlices = new AtomicLong();
     private final AtomicLong liveBytes = new AtomicLong();
 
     private double allowanceBytes;
     private long refilledAtNanos;
     private long refilledAtLiveBytes;
     private long windowStartNanos;
-    private long windowStartBatches;
+    private long windowStartSlices;
     private boolean isBusy;
 
     BacklogPace(int mibPerSecond, long nowNanos) {
@@ -32,17 +32,17 @@ final class BacklogPace {
         windowStartNanos = nowNanos;
     }
 
-    void onLive(int batches, long bytes) {
-        liveBatches.setRelease(liveBatches.getPlain() + batches);
+    void onLive(int slices, long bytes) {
+        liveSlices.setRelease(liveSlices.getPlain() + slices);
         liveBytes.setRelease(liveBytes.getPlain() + bytes);
     }
 
     synchronized boolean mayRead(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            long batches = liveBatches.get();
-            isBusy = (batches - windowStartBatches) * 1e9 / (nowNanos - windowStartNanos) > BUSY_BATCHES_PER_SECOND;
+            long slices = liveSlices.get();
+            isBusy = (slices - windowStartSlices) * 1e9 / (nowNanos - windowStartNanos) > BUSY_SLICES_PER_SECOND;
             windowStartNanos = nowNanos;
-            windowStartBatches = batches;
+            windowStartSlices = slices;
         }
         long live = liveBytes.get();
         double earned =

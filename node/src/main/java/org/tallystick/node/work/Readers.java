@@ -43,8 +43,8 @@ public final class Readers implements AutoCloseable {
     }
 
     /** Live traffic sets the pace of catch-up. Call it only on the replica's thread. */
-    public void onLiveTraffic(int ranges, long bytes) {
-        pace.onLive(ranges, bytes);
+    public void onLiveTraffic(int slices, long bytes) {
+        pace.onLive(slices, bytes);
     }
 
     public void onDamage(DamagedHistoryException damage) {
