@@ -7,7 +7,10 @@ package org.tallystick.client.engine;
  */
 final class Pace {
     static final long MIN_MICROS = Agenda.MILLIS;
-    static final long MAX_MICROS = 8 * Agenda.MILLIS;
+
+    /** Low, because acknowledgements may be slow from distance alone. */
+    static final long MAX_MICROS = 4 * Agenda.MILLIS;
+
     private static final int SHARE = 16;
 
     /** Falls at once and rises slowly, so that one late leader does not slow down the other leaders' partitions. */

@@ -15,10 +15,10 @@ class PaceTest {
 
     @Test
     void itFollowsSlowAcknowledgementsUpToALimit() {
-        acknowledge(100, 64);
-        assertThat(pace.micros()).isBetween(3_900L, 4_000L);
+        acknowledge(100, 48);
+        assertThat(pace.micros()).isBetween(2_900L, 3_000L);
         acknowledge(100, 10_000);
-        assertThat(pace.micros()).isBetween(7_900L, Pace.MAX_MICROS);
+        assertThat(pace.micros()).isBetween(3_900L, Pace.MAX_MICROS);
     }
 
     @Test
