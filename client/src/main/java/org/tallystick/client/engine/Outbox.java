@@ -229,14 +229,14 @@ final class Outbox implements Traffic {
         }
     }
 
-    /** A refusal is one member's word. It ends a slice only if f+1 give it, and it never renumbers one. */
+    /** A refusal is one member's word. It ends a slice only if enough give it, and it never renumbers one. */
     private void onRefused(Link from, Flight flight, Refusal reason) {
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
             route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
             outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full");
         }
         if (flight.lane.couldBeRefused(flight, reason)) {
-            if (flight.countRefusal(from.member, reason) > context.maxFaulty()) {
+            if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason)) {
                 believe(flight, reason);
                 return;
             }
@@ -254,6 +254,11 @@ final class Outbox implements Traffic {
             }
             pump.request();
         }
+    }
+
+    /** An honest member that is behind sees a gap where there is none. A quorum includes one that holds the whole log. */
+    private int refusalsNeeded(Refusal reason) {
+        return reason == Refusal.SEQUENCE_GAP ? context.quorum() : context.maxFaulty() + 1;
     }
 
     private void askTheOthers(Link asked, Flight flight) {

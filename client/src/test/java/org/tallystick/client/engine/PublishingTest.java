@@ -246,6 +246,24 @@ class PublishingTest {
     }
 
     @Test
+    void twoLiarsAndTwoMembersThatAreBehindCannotMakeAGap() {
+        exchange.await(publisher.send(text("a")));
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.BUSY));
+        for (int i = 0; i < 4; i++) {
+            exchange.nodes.get((ScriptedExchange.HOME + i) % 7).answersInstead =
+                    slice -> ToClient.Refused.of(slice.header(), Refusal.SEQUENCE_GAP);
+        }
+
+        var doubted = publisher.send(text("early").withSequence(2));
+        exchange.runUntil(() -> exchange.nodes.stream().allMatch(node -> node.received.size() > 1));
+        assertThat(doubted).isNotDone();
+
+        exchange.nodes.forEach(node -> node.answersInstead = slice -> null);
+        assertThat(exchange.failureOf(doubted).failure()).isEqualTo(Failure.SEQUENCE_GAP);
+    }
+
+    @Test
     void twoMembersRefusalsAreNotBelievedButThreeAre() {
         Function<Slice, @Nullable ToClient> refuse =
                 slice -> ToClient.Refused.of(slice.header(), Refusal.NOT_AUTHENTIC);
