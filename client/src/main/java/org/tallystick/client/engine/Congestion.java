@@ -4,9 +4,13 @@ package org.tallystick.client.engine;
  * Notices when no acknowledgement comes promptly. A publisher then keeps only a few slices out, and its other messages
  * gather into larger ones. So an exchange that falls behind gets less work for each message, and not ever more slices to
  * time and resend. One late leader does not count, as long as the others answer.
+ *
+ * <p>A partition with nothing out may send besides, once its messages have gathered. Otherwise a busy publisher's many
+ * partitions would take turns at the few slices, and each message would wait several slow round trips.
  */
 final class Congestion {
     static final int WINDOW_SLICES = 4;
+    static final int GATHERED_MESSAGES = 4;
     static final long PROMPT_MICROS = 500 * Agenda.MILLIS;
 
     /** Slices cut since the last prompt acknowledgement, up to the window's size, and when the first of them was. */

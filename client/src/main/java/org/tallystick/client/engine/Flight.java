@@ -31,6 +31,8 @@ final class Flight extends Line.Item<Flight> {
     long waitingSinceMicros;
 
     long cutAtMicros;
+    /** It went past {@link Congestion}'s window, and takes no place in it. */
+    boolean isExtra;
 
     /** The proof that it is logged, kept until the slices before it have theirs. */
     ToClient.@Nullable Logged logged;

@@ -104,6 +104,11 @@ final class Lane extends Line.Item<Lane> {
         return flight;
     }
 
+    /** See {@link Congestion}. */
+    boolean hasGathered() {
+        return queue.size() >= Congestion.GATHERED_MESSAGES && pipeline.isEmpty() && resends.isEmpty();
+    }
+
     private List<Pending> take(int maxBytes) {
         var taken = new ArrayList<Pending>(1);
         int bytes = 0;

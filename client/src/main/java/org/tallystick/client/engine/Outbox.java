@@ -1,8 +1,11 @@
 package org.tallystick.client.engine;
 
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +60,14 @@ final class Outbox implements Traffic {
     private final Lateness lateness;
     private final Pace pace = new Pace();
     private final Congestion congestion = new Congestion();
+    /** Lanes that may be able to go past congestion. */
+    private final Set<Lane> gathered = new LinkedHashSet<>(2);
+
     private final SendWindow window = new SendWindow();
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
+    private int extraFlights;
     private boolean hasUnsent;
     private long signedAtMicros;
     private long heldUntilMicros = Long.MIN_VALUE;
@@ -100,7 +107,7 @@ final class Outbox implements Traffic {
     void add(int partition, Pending message) {
         Lane lane = lane(partition);
         message.joinQueue(lane.queue);
-        ready.add(lane);
+        onWaiting(lane);
         pump.request();
     }
 
@@ -142,17 +149,20 @@ final class Outbox implements Traffic {
 
     private List<Flight> cut() {
         var fresh = new ArrayList<Flight>(1);
-        for (Lane lane; (lane = ready.first()) != null && !congestion.holdsBack(flights.size(), context.now()); ) {
+        for (Lane lane; (lane = nextLane()) != null; ) {
             int neededBytes = lane.nextCostBytes();
             if (inFlightBytes >= window.bytes() || neededBytes > SendWindow.MAX_BYTES - inFlightBytes) {
                 break;
             }
             ready.leave(lane);
             if (neededBytes > 0) {
+                boolean isExtra = isCongested();
                 Flight flight = lane.cut(SendWindow.MAX_BYTES - inFlightBytes);
                 flight.cutAtMicros = context.now();
                 flight.waitingSinceMicros = context.now();
                 inFlightBytes += flight.costBytes();
+                flight.isExtra = isExtra;
+                extraFlights += isExtra ? 1 : 0;
                 flights.add(flight);
                 fresh.add(flight);
                 congestion.onCut(context.now());
@@ -162,6 +172,30 @@ final class Outbox implements Traffic {
             }
         }
         return fresh;
+    }
+
+    private void onWaiting(Lane lane) {
+        ready.add(lane);
+        if (lane.hasGathered()) {
+            gathered.add(lane);
+        }
+    }
+
+    private @Nullable Lane nextLane() {
+        if (!isCongested()) {
+            return ready.first();
+        }
+        for (Iterator<Lane> lanesLeft = gathered.iterator(); lanesLeft.hasNext(); lanesLeft.remove()) {
+            Lane lane = lanesLeft.next();
+            if (lane.isInLine && lane.hasGathered()) {
+                return lane;
+            }
+        }
+        return null;
+    }
+
+    private boolean isCongested() {
+        return congestion.holdsBack(flights.size() - extraFlights, context.now());
     }
 
     private void sign(List<Flight> fresh) {
@@ -288,6 +322,7 @@ final class Outbox implements Traffic {
     void onLanded(Flight flight, boolean isAcknowledged) {
         flights.leave(flight);
         inFlightBytes -= flight.costBytes();
+        extraFlights -= flight.isExtra ? 1 : 0;
         if (isAcknowledged) {
             holdMicros = FIRST_HOLD_MICROS;
             pace.onAcknowledged(context.now() - flight.waitingSinceMicros);
@@ -298,7 +333,7 @@ final class Outbox implements Traffic {
         }
         lateness.onLanded(flight, isAcknowledged);
         if (!flight.lane.queue.isEmpty()) {
-            ready.add(flight.lane);
+            onWaiting(flight.lane);
         }
         if (!ready.isEmpty()) {
             pump.request();

@@ -31,6 +31,27 @@ class CongestionTest {
     }
 
     @Test
+    void aPartitionWhoseMessagesHaveGatheredDoesNotWaitForTheWindow() {
+        exchange.await(publisher.send(text("0")));
+        exchange.home().hears = message -> message instanceof ToNode.Publish publish
+                        && publish.submissions().get(0).header().partition() == FIRST_ID
+                ? null
+                : message;
+        for (int i = 0; i < Congestion.WINDOW_SLICES; i++) {
+            publisher.send(text("stuck"));
+            exchange.runFor(200);
+        }
+        for (int i = 0; i < Congestion.GATHERED_MESSAGES; i++) {
+            assertThat(exchange.loggedTexts(SECOND_ID)).isEmpty();
+            publisher.send(text("gathers").withPartition(1));
+            exchange.runFor(50);
+        }
+
+        assertThat(exchange.loggedTexts(SECOND_ID)).hasSize(Congestion.GATHERED_MESSAGES);
+        assertThat(exchange.log.of(SECOND_ID)).hasSize(1);
+    }
+
+    @Test
     void oneStuckPartitionDoesNotHoldUpTheOthers() {
         exchange.await(publisher.send(text("first")));
         exchange.home().hears = message -> message instanceof ToNode.Publish publish
