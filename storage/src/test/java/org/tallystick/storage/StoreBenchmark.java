@@ -98,7 +98,7 @@ public final class StoreBenchmark {
             for (var leader : leaders) {
                 records.addAll(leader.take());
             }
-            LockSupport.parkNanos(start + i * PACE_MILLIS * 1_000_000L - System.nanoTime());
+            LockSupport.parkNanos(start + 1_000_000L * PACE_MILLIS * i - System.nanoTime());
             warm = i == warmUp ? Usage.now() : warm;
             long before = System.nanoTime();
             store.appendAndSync(records);

@@ -2,13 +2,13 @@ package org.tallystick.storage.device;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -270,14 +270,21 @@ public final class FileDisk implements Disk {
         FileChannel writer = directWriters.get(file);
         if (writer == null) {
             try {
-                writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+                writer = FileChannel.open(folder.resolve(file), StandardOpenOption.WRITE, directOption());
                 directWriters.put(file, writer);
-            } catch (IOException | UnsupportedOperationException refused) {
+            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException refused) {
                 // If the file itself is at fault, the ordinary write says so.
                 directBlockBytes = 0;
             }
         }
         return writer;
+    }
+
+    /** It is in the optional module jdk.unsupported. */
+    private static OpenOption directOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     private void requireOpen() throws IOException {

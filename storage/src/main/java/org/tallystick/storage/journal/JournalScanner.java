@@ -101,7 +101,7 @@ public final class JournalScanner {
         IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
         try {
             while (in.remaining() > 0) {
-                records.add(RecordCodec.read(in));
+                records.add(RecordCodec.read(in, records.isEmpty() ? null : records.getLast()));
                 bounds.add(FrameHeader.BYTES + in.position());
             }
         } catch (MalformedException e) {

@@ -138,7 +138,7 @@ public final class JournalWriter {
         int[] bounds = new int[records.size() + 1];
         bounds[0] = buffer.size();
         for (int i = 0; i < records.size(); i++) {
-            RecordCodec.write(buffer, records.get(i));
+            RecordCodec.write(buffer, records.get(i), i == 0 ? null : records.get(i - 1));
             bounds[i + 1] = buffer.size();
         }
         int bodyBytes = buffer.size() - FrameHeader.BYTES;

@@ -2,6 +2,7 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.message.Signed;
@@ -33,13 +34,41 @@ public final class RecordCodec {
     private static final int WITNESSED = 8;
     private static final int AMNESIA = 9;
     private static final int SKIPPED = 10;
+    private static final int PREPARED_JUST_HELD = 11;
 
     private RecordCodec() {}
+
+    /** A batch is nearly always prepared as soon as it is held, and then its leaf need not be spelt out. */
+    static void write(ByteWriter out, JournalRecord record, @Nullable JournalRecord previous) {
+        if (record instanceof JournalRecord.Held(Batch batch)) {
+            // Outside the switch, which is slow until it has been fully compiled.
+            writeHeld(out, batch);
+        } else if (record instanceof JournalRecord.Prepared(Leaf leaf)
+                && previous instanceof JournalRecord.Held(Batch batch)
+                && leaf.equals(Leaf.of(leaf.view(), batch))) {
+            out.u8(PREPARED_JUST_HELD).i64(leaf.view());
+        } else {
+            write(out, record);
+        }
+    }
+
+    static JournalRecord read(ByteReader in, @Nullable JournalRecord previous) {
+        int type = in.u8();
+        return type == PREPARED_JUST_HELD && previous instanceof JournalRecord.Held(Batch batch)
+                ? new JournalRecord.Prepared(Leaf.of(in.u64(), batch))
+                : read(type, in);
+    }
+
+    private static void writeHeld(ByteWriter out, Batch batch) {
+        int start = out.size();
+        batch.write(out.u8(HELD));
+        Checksums.append(out, start);
+    }
 
     public static void write(ByteWriter out, JournalRecord record) {
         int start = out.size();
         switch (record) {
-            case JournalRecord.Held held -> Checksums.append(out.u8(HELD).put(held.batch()), start);
+            case JournalRecord.Held held -> writeHeld(out, held.batch());
             case JournalRecord.Proven proven ->
                 Checksums.append(
                         out.u8(PROVEN)
@@ -61,7 +90,10 @@ public final class RecordCodec {
 
     /** Reads a record whose bytes have passed a checksum already. */
     public static JournalRecord read(ByteReader in) {
-        int type = in.u8();
+        return read(in.u8(), in);
+    }
+
+    private static JournalRecord read(int type, ByteReader in) {
         JournalRecord record = switch (type) {
             case HELD -> new JournalRecord.Held(Batch.read(in));
             case PROVEN -> readProven(in);

@@ -26,7 +26,9 @@ final class CertifiedLog {
     private final List<GrowingBlock> recent = new ArrayList<>(2);
 
     /** As of the last checkpoint or jump, so its head is out of date. */
-    private volatile LogBounds trim;
+    private LogBounds trim;
+
+    private volatile long startHeight;
 
     private ChainHead head;
     private long height;
@@ -62,7 +64,7 @@ final class CertifiedLog {
 
     /** The one method that needs no lock. */
     long startHeight() {
-        return trim.start().height();
+        return startHeight;
     }
 
     LogBounds bounds() {
@@ -79,6 +81,7 @@ final class CertifiedLog {
 
     private void setBounds(LogBounds bounds) {
         trim = bounds;
+        startHeight = bounds.start().height();
         head = bounds.head();
         height = head.height();
     }
@@ -117,7 +120,7 @@ final class CertifiedLog {
             sequences.put(publishers.assign(header.publisher()), header.session(), header.nextSequence(), height);
         }
         if (batch.checkpoint() != null) {
-            trim = trim.after(batch);
+            setBounds(trim.after(batch));
         }
     }
 

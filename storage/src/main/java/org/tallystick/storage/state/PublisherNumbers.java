@@ -16,12 +16,19 @@ final class PublisherNumbers {
     private @Nullable PublisherId[] recent = new PublisherId[16];
     private int[] recentNumbers = new int[recent.length];
 
+    @SuppressWarnings(
+            "ReferenceEquality") // Decoding nearly always gives the same object, and otherwise equals decides.
     int assign(PublisherId publisher) {
         if (recent.length < 4 * byNumber.size()) {
             recent = new PublisherId[2 * recent.length];
             recentNumbers = new int[recent.length];
         }
-        int slot = publisher.hashCode() * 0x9E3779B9 >>> Integer.numberOfLeadingZeros(recent.length - 1);
+        int slot = (publisher.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(recent.length - 1);
+        // Two places for each, or a few busy publishers would keep pushing each other out.
+        if (recent[slot] != publisher
+                && ((recent[slot ^ 1] == publisher) || (recent[slot] != null && recent[slot ^ 1] == null))) {
+            slot ^= 1;
+        }
         if (!publisher.equals(recent[slot])) {
             recent[slot] = publisher;
             recentNumbers[slot] = lookUpOrAdd(publisher);
