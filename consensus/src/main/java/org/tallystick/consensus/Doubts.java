@@ -49,7 +49,6 @@ final class Doubts {
                 + context.seat.roster().memberName(doubt.issuer())
                 + " put a good tag on a bad signature, which only its own keys can do. No other app's messages are"
                 + " harmed. This node checks the signatures of all that member's apps for an hour. Tell its operator.");
-        requests.distrustTagsOf(doubt.issuer());
         for (Partition partition : partitions.all()) {
             boolean hadSlices = requests.dropUnsigned(partition, doubt.issuer());
             if (hadSlices && partition.mayPropose && partition.chain.lastBacked() != null) {

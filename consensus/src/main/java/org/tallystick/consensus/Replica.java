@@ -117,6 +117,10 @@ public final class Replica {
         int sender = inspected.sender();
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
+        if (inspected.isProofOfMalice() && inspected.message() instanceof Doubt doubt) {
+            // Whoever brings it, because the inspector takes no second proof against that member.
+            doubts.onProofOfMalice(doubt);
+        }
         if (peers.isRejected(peer)
                 && (inspected.message().lane() == Lane.VIEWS || inspected.message() instanceof HistoryQuery)) {
             // It is to lead nothing, and gets no work done for it. Its votes still count.
@@ -125,11 +129,7 @@ public final class Replica {
         doubts.raise(inspected);
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
-            case Doubt doubt -> {
-                if (inspected.isProofOfMalice()) {
-                    doubts.onProofOfMalice(doubt);
-                }
-            }
+            case Doubt _ -> {}
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 if (context.canTakeProposals()) {

@@ -2,7 +2,6 @@ package org.tallystick.consensus;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.tallystick.consensus.durable.SequenceState;
@@ -18,9 +17,6 @@ import org.tallystick.ledger.wire.Refusal;
 final class Requests {
     private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
 
-    /** Long enough for all that the inspector let through before it began to check a member's signatures. */
-    private static final long DISTRUST_MICROS = 60_000_000;
-
     private final Context context;
     private final Partitions partitions;
     private final Patience patience;
@@ -32,17 +28,12 @@ final class Requests {
 
     private long earlyBytes;
 
-    /** By member. */
-    private final long[] distrustedUntil;
-
     Requests(Context context, Partitions partitions, Patience patience, Relays relays) {
         this.context = context;
         this.partitions = partitions;
         this.patience = patience;
         this.relays = relays;
         this.allowances = new Allowances(context.seat);
-        distrustedUntil = new long[context.seat.size()];
-        Arrays.fill(distrustedUntil, Context.NEVER);
     }
 
     /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
@@ -73,7 +64,7 @@ final class Requests {
         if (partition.checksSignatures) {
             return request.submission().admission().tags().length == 0;
         }
-        return request.isSigned() || context.now >= distrustedUntil[request.issuer()];
+        return !request.slice().restsOnSuspectTag();
     }
 
     private void queue(Partition partition, Backlog.Request request) {
@@ -140,10 +131,6 @@ final class Requests {
         again.forEach(this::add);
     }
 
-    void distrustTagsOf(int issuer) {
-        distrustedUntil[issuer] = context.now + DISTRUST_MICROS;
-    }
-
     /**
      * Drops the slices of that member's apps whose signatures are unchecked. The good ones are sent again, and checked then.
      * Returns true if any slice of that member's was waiting.
@@ -192,7 +179,9 @@ final class Requests {
 
     private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
-        boolean isTimedFromTheStart = backlog.isFresh && isLocal(backlog.first());
+        // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
+        boolean wasAwaited = backlog.first().submission().slice().digest().equals(logged.digest());
+        boolean isTimedFromTheStart = wasAwaited && backlog.isFresh && isLocal(backlog.first());
         while (!backlog.byFirstSequence.isEmpty()
                 && state.hasPassed(backlog.first().header())) {
             Backlog.Request request = backlog.byFirstSequence.pollFirstEntry().getValue();
@@ -204,7 +193,7 @@ final class Requests {
         if (backlog.byFirstSequence.isEmpty()) {
             partition.backlogs.remove(logged.header().publisher());
         }
-        patience.onCertified(partition, backlog.since, isTimedFromTheStart);
+        patience.onCertified(partition, wasAwaited ? backlog.since : context.now, isTimedFromTheStart);
         backlog.isFresh = false;
         backlog.restartTimer(context.now);
     }

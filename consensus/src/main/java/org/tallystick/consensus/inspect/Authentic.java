@@ -26,6 +26,12 @@ public final class Authentic {
         return isSigned;
     }
 
+    /** True if only its tag vouches for it, and an app of its member has since been caught abusing tags. */
+    public boolean restsOnSuspectTag() {
+        return !isSigned
+                && checker.suspects(submission.header().publisher().app().member());
+    }
+
     /** Checks the signature now if need be, unless its member's apps have had their few checks for the moment. */
     public boolean provesSigned() {
         isSigned = isSigned || checker.tryCheckSignature(submission);
