@@ -28,11 +28,35 @@ stripes), while SHA-256 ran at 1,414 and 1,803 MB/s. That is well short of the t
   cache of 256. The cache grows when the queue is deep, so that idle clients stay small.
 - Read-only buffers seemed to cost more than the copy that they saved, probably by giving `ByteReader` a third buffer class. They went.
 - Stripes were *slower* than one subscription against this server, which has no disk and keeps the window full. They are there for
-  what it does not model: a real node reads one range of a partition at a time, and one member's link or disk may be the limit. That
-  gain has not been measured. They start only at a backlog of 64 MiB in one partition.
+  what it does not model: a real node reads one range of a partition at a time, and one member's link or disk may be the limit. They start only at a backlog of 64 MiB in one partition.
+
+**A thread for the sockets.** With real nodes the client's one thread was still the ceiling: 1.9 µs a message, of which 1.2 were system calls,
+TLS and putting frames together, and 0.7 the engine and the handler. A client that has a runtime to itself now reads its sockets on a second thread.
+Clients that share a runtime do not, as the hop would cost more than their small frames. Messages are also made only as they are handed over, and each
+large range is handed over before the next is checked. On 6 GB in 1,800 partitions, warm, with builds running on other cores:
+
+| | MB/s | SHA-256 on one core | Share | CPU time | Peak memory |
+|---|---|---|---|---|---|
+| One thread, two runs | 476, 498 | 1,143 | 42 to 44% | 32, 36 s | 497 MB |
+| Two threads, three runs | 787, 828, 802 | 1,446 | 54 to 57% | 31 to 32 s | 477 MB |
+
+The machine was busier during the first row, and the node's reads improved between the two, so compare the shares. The socket thread is now the ceiling, at 1.0 µs.
+
+**Stripes, against real nodes.** One partition of 586 MB on seven nodes of one machine. Each warm figure is the range of three reads.
+
+| MB/s | Warm | Cold page cache, one read |
+|---|---|---|
+| One subscription | 439 to 443 | 322 |
+| Stripes from one member | 460 to 479 | 447 |
+| Stripes from all members that the client had links to | 310 to 403 | 437 |
+
+So stripes pay when the disk has to be waited for. More members gained nothing where they share one disk and one network, and the reads, of under two seconds, include
+finding out who is quick. Why one partition is read at half the speed of many was not found.
 
 **Seeking needs no new proof.** The client asks where an offset or time lies, and subscribes one batch earlier. That batch shows that
 nothing was skipped. If it is trimmed, the member has to prove that instead, and the proof says whether there is a gap.
+
+A node once served such a batch from memory after it had named the next as the lowest kept, and the client took that for a lie. The simulator found it.
 
 **A wrong guess.** The first test for withholding gave a member 3 s to advance the very partition in question. But nodes serve returning
 subscribers behind live traffic, and partitions take turns, so honest members would have been left. A subscriber with a backlog now

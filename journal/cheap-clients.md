@@ -18,6 +18,9 @@ sockets, the codec and the generator were improved at the same time, so only the
 The run at 50,000 was overloaded, so more shared each read and each signature. The one at 40,000 used ZGC. The aim was 90. What is left is
 46 µs of system calls and TLS, one signature, and cache misses spread thin: each client is cold when its message comes.
 
+A message also allocates about 39 KB in the load processes, by estimate mostly copies of the payload and of the votes. That was left, and the load processes
+were given a larger young space instead: with 680 MB they paused for 8 to 27 ms every two seconds at 25,000 msg/s.
+
 ## A vote is checked once
 
 Few signatures were being checked. The time went into five envelope paths for each proof, hashed only to find the signature in the cache.

@@ -38,6 +38,8 @@ likely cause. It was not profiled.
 | Node's heap after a collection | 64 MB | 68 MB |
 | Node's open files after the restart; after both reads | 116; 161 | 117; 369 |
 
+It has since become faster: see [catching-up-in-the-client.md](catching-up-in-the-client.md).
+
 The subscriber uses nearly three cores for this. On a busy machine it reached only 83 MB/s, and a profile there showed its helper threads mostly
 hashing. The disk is virtual, and its host's cache evidently served the smaller sample, so "cold" means
 only that this machine's cache was. Open files rise to the limits of two caches, of 256 each.

@@ -168,8 +168,10 @@ final class LocalRun {
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         // A client starts under load and minds pauses just as a node does.
         options.addAll(Launch.defaultJvmOptions());
-        long firstMb = Math.min(2048, heapMb / 2);
-        options.addAll(List.of("-Xms" + firstMb + "m", "-Xmn" + firstMb / 3 + "m", "-Xmx" + heapMb + "m"));
+        // Each pause holds up thousands of clients at once, as it never would in life. A large young space makes them
+        // rare.
+        long youngMb = Math.min(3072, heapMb / 4);
+        options.addAll(List.of("-Xms" + 3 * youngMb / 2 + "m", "-Xmn" + youngMb + "m", "-Xmx" + heapMb + "m"));
         options.addAll(Machine.optionsForShareOf(cores));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
