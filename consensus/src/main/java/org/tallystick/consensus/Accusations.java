@@ -1,6 +1,6 @@
 package org.tallystick.consensus;
 
-import java.util.Arrays;
+import java.util.Arrays;import java.util.function.ToLongFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -47,7 +47,7 @@ final class Accusations {
 
     private final Context context;
     private final Account[] accounts;
-    private long windowStartedAt = Context.NEVER;
+    private long windowStartedAt = Context.NEVER; private long usualMeanMicros;
 
     Accusations(Context context) {
         this.context = context;
@@ -82,13 +82,17 @@ final class Accusations {
         return context.now < accounts[member].accusedUntil;
     }
 
-    /** Judges a window if one has ended. */
+    /** The median leader's mean in the last window. */
+long usualMeanMicros() { return usualMeanMicros; }
+
+/** Judges a window if one has ended. */
     void review(IntToLongFunction roundTripMicros) {
         if (context.since(windowStartedAt) < WINDOW_MICROS) {
             return;
         }
         windowStartedAt = context.now;
-        long usualWorst = medianWorstMicros();
+        long usualWorst = median(account -> account.worstMicros);
+usualMeanMicros = median(account -> account.totalMicros / account.slices);
         for (int member = 0; member < accounts.length; member++) {
             Account account = accounts[member];
             if (usualWorst >= 0 && account.slices > 0) {
@@ -108,16 +112,15 @@ final class Accusations {
     }
 
     /** Negative if so few have led anything that liars could set the standard. */
-    private long medianWorstMicros() {
-        long[] worst = new long[accounts.length];
+    private long median(ToLongFunction<Account> measure) { long[] values = new long[accounts.length];
         int busy = 0;
         for (Account account : accounts) {
             if (account.slices > 0) {
-                worst[busy++] = account.worstMicros;
+                values[busy++] = measure.applyAsLong(account);
             }
         }
-        Arrays.sort(worst, 0, busy);
-        return busy > 2 * context.seat.maxFaulty() ? worst[busy / 2] : -1;
+        Arrays.sort(values, 0, busy);
+        return busy > 2 * context.seat.maxFaulty() ? values[busy / 2] : -1;
     }
 
     /** A member that offends again as soon as it is trusted stays out twice as long. */

@@ -1,7 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.List;import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.wire.Standing;
 
@@ -156,12 +156,8 @@ final class Peers {
             awakeSince = context.now;
         }
         updatedAt = context.now;
-        long[] heardAt = new long[others.size()];
-        for (int i = 0; i < heardAt.length; i++) {
-            heardAt[i] = others.get(i).heardAt;
-        }
-        Arrays.sort(heardAt);
-        quorumHeardAt = heardAt[context.seat.size() - context.seat.quorum()];
+quorumHeardAt = highest(context.seat.quorum() - 1, peer -> peer.heardAt);
+patience.onDisksStalled(highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();
@@ -175,7 +171,15 @@ final class Peers {
         return unfit;
     }
 
-    private void countAccusers() {
+    /** The value that {@code rank} of the other members reach. */
+private long highest(int rank, ToLongFunction<Peer> measure) {
+ long[] values = new long[others.size()];
+ for (int i = 0; i < values.length; i++) { values[i] = measure.applyAsLong(others.get(i)); }
+ Arrays.sort(values);
+ return values[values.length - rank];
+}
+
+private void countAccusers() {
         long own = accused();
         widelyAccused = 0;
         for (Peer suspect : byMember) {

@@ -129,7 +129,22 @@ class ShunningTest extends Story {
     }
 
     @Test
-    void aBrokenLinkBetweenHomeAndLeaderIsBridgedByTheOthers() {
+void disksThatStallTogetherDeposeNobody() {
+    trade(1);
+    var stalled = members(SHIPPING_LINE, WEST_BANK, INSURER);
+    stalled.forEach(machine -> machine.drives().setSyncTime(12 * SECOND));
+    trade(1);
+    stalled.forEach(machine -> machine.drives().setSyncTime(MILLISECOND));
+    long stalledAt = nowMicros();
+
+    trade(3);
+    exchange.runUntilAppsAreDone();
+
+    assertThat(nowMicros() - stalledAt).isGreaterThan(5 * SECOND);
+    assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
+}
+
+@Test void aBrokenLinkBetweenHomeAndLeaderIsBridgedByTheOthers() {
         List<Integer> its = indexesLedBy(NORTH_PORT);
         List<Integer> ends = List.of(CUSTOMS, NORTH_PORT);
         exchange.network().block((from, to, _) -> ends.contains(from.member()) && ends.contains(to.member()));
