@@ -1,7 +1,8 @@
 package org.tallystick.consensus;
 
-import java.util.Arrays;import java.util.function.ToLongFunction;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * What this replica holds against whole members, from its own experience. Timers catch a leader one partition at a time,
@@ -47,7 +48,8 @@ final class Accusations {
 
     private final Context context;
     private final Account[] accounts;
-    private long windowStartedAt = Context.NEVER; private long usualMeanMicros;
+    private long windowStartedAt = Context.NEVER;
+    private long usualMeanMicros;
 
     Accusations(Context context) {
         this.context = context;
@@ -83,16 +85,18 @@ final class Accusations {
     }
 
     /** The median leader's mean in the last window. */
-long usualMeanMicros() { return usualMeanMicros; }
+    long usualMeanMicros() {
+        return usualMeanMicros;
+    }
 
-/** Judges a window if one has ended. */
+    /** Judges a window if one has ended. */
     void review(IntToLongFunction roundTripMicros) {
         if (context.since(windowStartedAt) < WINDOW_MICROS) {
             return;
         }
         windowStartedAt = context.now;
         long usualWorst = median(account -> account.worstMicros);
-usualMeanMicros = median(account -> account.totalMicros / account.slices);
+        usualMeanMicros = median(account -> account.totalMicros / account.slices);
         for (int member = 0; member < accounts.length; member++) {
             Account account = accounts[member];
             if (usualWorst >= 0 && account.slices > 0) {
@@ -112,7 +116,8 @@ usualMeanMicros = median(account -> account.totalMicros / account.slices);
     }
 
     /** Negative if so few have led anything that liars could set the standard. */
-    private long median(ToLongFunction<Account> measure) { long[] values = new long[accounts.length];
+    private long median(ToLongFunction<Account> measure) {
+        long[] values = new long[accounts.length];
         int busy = 0;
         for (Account account : accounts) {
             if (account.slices > 0) {

@@ -51,7 +51,11 @@ final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isRejected(peer), context.outbox.flushingForMicros(context.now), context.now, context.now + peer.clockOffsetMicros);
+                    accused,
+                    peers.isRejected(peer),
+                    context.outbox.flushingForMicros(context.now),
+                    context.now,
+                    context.now + peer.clockOffsetMicros);
             context.effects.send(
                     peer.member, new Heartbeat(context.boot, number, isFit, wantsSurvey, survey, opinion, heights));
         }

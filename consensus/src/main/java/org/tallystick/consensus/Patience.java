@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 final class Patience {
     private static final int TIMES_TYPICAL = 2;
     /** A high mean shows queues that last. One member's may then grow far beyond the others' through no fault of its own. */
-private static final int TIMES_MEAN = 8;
+    private static final int TIMES_MEAN = 8;
 
-private static final int MAX_TIMES_MINIMUM = 16;
+    private static final int MAX_TIMES_MINIMUM = 16;
     /** Lost votes can stall every leader too, and only a view change mends that, so a stall earns less. */
     private static final int MAX_TIMES_MINIMUM_IN_A_STALL = 4;
 
@@ -32,10 +32,12 @@ private static final int MAX_TIMES_MINIMUM = 16;
     private long windowStartedAt = Context.NEVER;
     private long micros;
 
-/** The longest that more than f peers have been in one sync, in this window and the one before. */
-private long diskStall; private long diskStallBefore;
+    /** The longest that more than f peers have been in one sync, in this window and the one before. */
+    private long diskStall;
 
- Patience(Context context, Accusations accusations) {
+    private long diskStallBefore;
+
+    Patience(Context context, Accusations accusations) {
         this.context = context;
         this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
@@ -58,9 +60,12 @@ private long diskStall; private long diskStallBefore;
     }
 
     /** With so many disks stalled there is no quorum, and no other leader would do better. */
-void onDisksStalled(long stalledMicros) { diskStall = Math.max(diskStall, Math.min(stalledMicros, MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros())); }
+    void onDisksStalled(long stalledMicros) {
+        diskStall =
+                Math.max(diskStall, Math.min(stalledMicros, MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros()));
+    }
 
-void onWaiting(Partition partition, long waitedMicros) {
+    void onWaiting(Partition partition, long waitedMicros) {
         Leader leader = leaders.get(partition.leader());
         leader.longestWait = Math.max(leader.longestWait, waitedMicros);
     }
@@ -74,10 +79,14 @@ void onWaiting(Partition partition, long waitedMicros) {
         long wanted = Math.max(
                 TIMES_TYPICAL * slowness, Math.min(TIMES_TYPICAL * stall, MAX_TIMES_MINIMUM_IN_A_STALL * minimum));
         wanted = Math.max(wanted, TIMES_MEAN * accusations.usualMeanMicros());
-wanted = Math.max(wanted, TIMES_TYPICAL * Math.max(diskStall, diskStallBefore));
-micros = Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum);
+        wanted = Math.max(wanted, TIMES_TYPICAL * Math.max(diskStall, diskStallBefore));
+        micros = Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum);
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
-        if (isNewWindow) { windowStartedAt = context.now; diskStallBefore = diskStall; diskStall = 0; }
+        if (isNewWindow) {
+            windowStartedAt = context.now;
+            diskStallBefore = diskStall;
+            diskStall = 0;
+        }
         for (Leader leader : leaders) {
             leader.longestWait = 0;
             leader.worstBefore = isNewWindow ? leader.worst : leader.worstBefore;

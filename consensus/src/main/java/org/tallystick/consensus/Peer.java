@@ -39,7 +39,8 @@ final class Peer {
     // From its latest heartbeat.
     long accused;
     boolean rejectsThisNode;
-    long syncingMicros; long clockOffsetMicros;
+    long syncingMicros;
+    long clockOffsetMicros;
 
     /** Smoothed. It includes both nodes' queues, so an overloaded peer counts as a distant one. */
     long roundTripMicros;
@@ -66,7 +67,8 @@ final class Peer {
 
     void hear(Heartbeat.Opinion opinion, long now) {
         accused = opinion.accused();
-        rejectsThisNode = opinion.rejectsYou(); syncingMicros = opinion.syncingMicros();
+        rejectsThisNode = opinion.rejectsYou();
+        syncingMicros = opinion.syncingMicros();
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.
         if (isSurveyed) {

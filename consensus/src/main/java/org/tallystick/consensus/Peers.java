@@ -1,7 +1,8 @@
 package org.tallystick.consensus;
 
 import java.util.Arrays;
-import java.util.List;import java.util.function.ToLongFunction;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.wire.Standing;
 
@@ -156,8 +157,9 @@ final class Peers {
             awakeSince = context.now;
         }
         updatedAt = context.now;
-quorumHeardAt = highest(context.seat.quorum() - 1, peer -> peer.heardAt);
-patience.onDisksStalled(highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
+        quorumHeardAt = highest(context.seat.quorum() - 1, peer -> peer.heardAt);
+        patience.onDisksStalled(
+                highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();
@@ -172,14 +174,16 @@ patience.onDisksStalled(highest(context.seat.maxFaulty() + 1, peer -> isAlive(pe
     }
 
     /** The value that {@code rank} of the other members reach. */
-private long highest(int rank, ToLongFunction<Peer> measure) {
- long[] values = new long[others.size()];
- for (int i = 0; i < values.length; i++) { values[i] = measure.applyAsLong(others.get(i)); }
- Arrays.sort(values);
- return values[values.length - rank];
-}
+    private long highest(int rank, ToLongFunction<Peer> measure) {
+        long[] values = new long[others.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = measure.applyAsLong(others.get(i));
+        }
+        Arrays.sort(values);
+        return values[values.length - rank];
+    }
 
-private void countAccusers() {
+    private void countAccusers() {
         long own = accused();
         widelyAccused = 0;
         for (Peer suspect : byMember) {

@@ -129,22 +129,23 @@ class ShunningTest extends Story {
     }
 
     @Test
-void disksThatStallTogetherDeposeNobody() {
-    trade(1);
-    var stalled = members(SHIPPING_LINE, WEST_BANK, INSURER);
-    stalled.forEach(machine -> machine.drives().setSyncTime(12 * SECOND));
-    trade(1);
-    stalled.forEach(machine -> machine.drives().setSyncTime(MILLISECOND));
-    long stalledAt = nowMicros();
+    void disksThatStallTogetherDeposeNobody() {
+        trade(1);
+        var stalled = members(SHIPPING_LINE, WEST_BANK, INSURER);
+        stalled.forEach(machine -> machine.drives().setSyncTime(12 * SECOND));
+        trade(1);
+        stalled.forEach(machine -> machine.drives().setSyncTime(MILLISECOND));
+        long stalledAt = nowMicros();
 
-    trade(3);
-    exchange.runUntilAppsAreDone();
+        trade(3);
+        exchange.runUntilAppsAreDone();
 
-    assertThat(nowMicros() - stalledAt).isGreaterThan(5 * SECOND);
-    assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
-}
+        assertThat(nowMicros() - stalledAt).isGreaterThan(5 * SECOND);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
+    }
 
-@Test void aBrokenLinkBetweenHomeAndLeaderIsBridgedByTheOthers() {
+    @Test
+    void aBrokenLinkBetweenHomeAndLeaderIsBridgedByTheOthers() {
         List<Integer> its = indexesLedBy(NORTH_PORT);
         List<Integer> ends = List.of(CUSTOMS, NORTH_PORT);
         exchange.network().block((from, to, _) -> ends.contains(from.member()) && ends.contains(to.member()));

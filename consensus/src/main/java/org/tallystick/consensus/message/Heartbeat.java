@@ -49,17 +49,22 @@ public record Heartbeat(
      * @param accused bit m is set if the sender thinks that member m should lead nothing
      * @param rejectsYou true if it has lately had a message from the receiver that no honest node sends
      * @param syncingMicros for how long the sender's present sync has been under way
- * @param clockMicros the sender's monotonic time
+     * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      */
-    public record Opinion(long accused, boolean rejectsYou, long syncingMicros, long clockMicros, long echoMicros) implements Encodable {
+    public record Opinion(long accused, boolean rejectsYou, long syncingMicros, long clockMicros, long echoMicros)
+            implements Encodable {
         static Opinion read(ByteReader in) {
             return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused).bool(rejectsYou).i64(syncingMicros).i64(clockMicros).i64(echoMicros);
+            out.i64(accused)
+                    .bool(rejectsYou)
+                    .i64(syncingMicros)
+                    .i64(clockMicros)
+                    .i64(echoMicros);
         }
     }
 
