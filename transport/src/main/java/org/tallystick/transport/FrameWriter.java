@@ -78,7 +78,7 @@ final class FrameWriter {
             try {
                 engine.closeOutbound();
                 writeControl(bench);
-            } catch (SSLException alreadyFailed) {
+            } catch (SSLException | RuntimeException alreadyFailed) {
                 // The connection is ending anyway.
             }
         }
@@ -131,7 +131,7 @@ final class FrameWriter {
                     throw new IOException("the other end has ended TLS");
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             breakOn(e);
         } finally {
             record.clear();
@@ -155,7 +155,8 @@ final class FrameWriter {
             } else {
                 connection.onWritten(frameBytes);
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            // Whatever it was, such as a lack of direct memory, the loop's other connections must still be written to.
             breakOn(e);
         } finally {
             sealed.clear();

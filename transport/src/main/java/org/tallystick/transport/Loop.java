@@ -35,7 +35,7 @@ public final class Loop implements Executor {
         return eventLoop.inEventLoop();
     }
 
-    /** Runs the task later, never within this call. Once the transport is closed, tasks are dropped. */
+    /** Runs the task later, never within this call; on a busy loop, after its nap. Once the transport is closed, tasks are dropped. */
     @Override
     public void execute(Runnable task) {
         try {

@@ -5,6 +5,8 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Makes a much-woken loop look at its sockets and tasks at intervals, as a network card moderates its interrupts. Waking a
@@ -16,19 +18,28 @@ final class Naps implements IoHandler {
     private static final int WINDOW_INTERVALS = 16;
 
     /** With fewer events than this in each interval, naps would save no wake-ups. */
-    private static final int MIN_EVENTS_PER_INTERVAL = Integer.getInteger("napmin", 2);
+    private static final int MIN_EVENTS_PER_INTERVAL = 2;
 
     private final IoHandler sockets;
     private final long intervalNanos;
-    private long polledNanos = System.nanoTime();
-    private long windowStartNanos = polledNanos;
+    private final LongSupplier clockNanos;
+    private final LongConsumer sleepNanos;
+    private long polledNanos;
+    private long windowStartNanos;
     private long events;
     private boolean isMuchWoken;
     private boolean staysAwake;
 
     Naps(IoHandler sockets, long intervalNanos) {
+        this(sockets, intervalNanos, System::nanoTime, LockSupport::parkNanos);
+    }
+
+    Naps(IoHandler sockets, long intervalNanos, LongSupplier clockNanos, LongConsumer sleepNanos) {
         this.sockets = sockets;
         this.intervalNanos = intervalNanos;
+        this.clockNanos = clockNanos;
+        this.sleepNanos = sleepNanos;
+        windowStartNanos = clockNanos.getAsLong();
     }
 
     /** Skips the next nap, because more work is known to be on its way. */
@@ -38,10 +49,11 @@ final class Naps implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        long nowNanos = System.nanoTime();
-        if (isMuchWoken && !staysAwake && context.canBlock()) {
-            LockSupport.parkNanos(polledNanos + intervalNanos - nowNanos);
-            nowNanos = System.nanoTime();
+        long nowNanos = clockNanos.getAsLong();
+        long restNanos = polledNanos + intervalNanos - nowNanos;
+        if (isMuchWoken && restNanos > 0 && !staysAwake && context.canBlock()) {
+            sleepNanos.accept(restNanos);
+            nowNanos = clockNanos.getAsLong();
         }
         staysAwake = false;
         polledNanos = nowNanos;

@@ -43,7 +43,7 @@ import org.tallystick.transport.TransportException.Reason;
 public final class Transport implements AutoCloseable {
 
     /** How often a much-woken loop looks at its sockets: see {@link Naps}. */
-    private static final Duration NAP_INTERVAL = Duration.ofNanos(1000L * Integer.getInteger("nap", 1000));
+    private static final Duration NAP_INTERVAL = Duration.ofMillis(1);
 
     /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
     private static final int STALL_MILLIS = 10_000;
