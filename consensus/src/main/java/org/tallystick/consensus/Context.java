@@ -11,6 +11,7 @@ final class Context {
     final Tuning tuning;
     final long boot;
     final Effects effects;
+    final Pace pace;
     final Outbox outbox;
     final Custody custody;
 
@@ -37,7 +38,8 @@ final class Context {
         this.tuning = tuning;
         this.boot = boot;
         this.effects = effects;
-        this.outbox = new Outbox(tuning, boot, counter, effects);
+        this.pace = new Pace(tuning.paceMicros());
+        this.outbox = new Outbox(pace, boot, counter, effects);
         this.custody = new Custody(seat.size());
     }
 

@@ -38,8 +38,8 @@ final class Outbox {
     private long flushStartedAt;
     private long lingerUntil = Long.MAX_VALUE;
 
-    Outbox(Tuning tuning, long boot, long counter, Effects effects) {
-        this.pacer = new Pacer(tuning.paceMicros(), BURST);
+    Outbox(Pace pace, long boot, long counter, Effects effects) {
+        this.pacer = new Pacer(pace::micros, BURST);
         this.boot = boot;
         this.counter = counter;
         this.effects = effects;

@@ -1,23 +1,27 @@
 package org.tallystick.consensus;
 
+import java.util.function.LongSupplier;
+
 /** Bounds how often something costly is done. A short burst goes at once, so a lone message never waits. */
 public final class Pacer {
-    private final long intervalMicros;
+    private final LongSupplier intervalMicros;
     private final int burst;
     private long paidUntil = Context.NEVER;
 
-    public Pacer(long intervalMicros, int burst) {
+    public Pacer(LongSupplier intervalMicros, int burst) {
         this.intervalMicros = intervalMicros;
         this.burst = burst;
     }
 
     /** The earliest time for the next. */
     public long nextAt() {
-        return paidUntil - (burst - 1) * intervalMicros;
+        return paidUntil - (burst - 1) * intervalMicros.getAsLong();
     }
 
     public void spend(long now) {
+        long interval = intervalMicros.getAsLong();
         // Pacers of one interval keep one beat. So a proposal and a relay leave together, and wake each peer only once.
-        paidUntil = Math.max(paidUntil, now - Math.floorMod(now, intervalMicros)) + intervalMicros;
+        long next = Math.max(paidUntil, now) + interval;
+        paidUntil = next - Math.floorMod(next, interval);
     }
 }

@@ -38,7 +38,7 @@ final class Proposer {
         this.partitions = partitions;
         this.rounds = rounds;
         this.ordering = ordering;
-        this.pacer = new Pacer(context.tuning.paceMicros(), 2);
+        this.pacer = new Pacer(context.pace::micros, 2);
     }
 
     void consider(Partition partition) {

@@ -20,7 +20,7 @@ final class Relays {
 
     Relays(Context context) {
         this.context = context;
-        pacer = new Pacer(context.tuning.paceMicros(), 2);
+        pacer = new Pacer(context.pace::micros, 2);
         waiting = IntStream.range(0, 2 * context.seat.size())
                 .<List<Submission>>mapToObj(_ -> new ArrayList<>())
                 .toList();

@@ -95,6 +95,7 @@ public final class Replica {
     /** The monotonic time drives timers. The wall clock only dates batches. */
     public void setTime(long monotonicMicros, long wallMillis) {
         context.now = monotonicMicros;
+        context.pace.onTurnBegun(monotonicMicros);
         context.wallMillis = wallMillis;
     }
 
@@ -221,7 +222,9 @@ public final class Replica {
         followUpChanges();
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
         next = Math.min(next, relays.sendIfDue());
-        return Math.min(next, context.outbox.flushIfDue(context.now, context.wallMillis));
+        next = Math.min(next, context.outbox.flushIfDue(context.now, context.wallMillis));
+        context.pace.onTurnEnded(next);
+        return next;
     }
 
     private long nextTickAt() {

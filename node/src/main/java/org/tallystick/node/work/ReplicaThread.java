@@ -17,7 +17,7 @@ public final class ReplicaThread implements AutoCloseable {
     /** A lone message takes about this many turns, and waits for none of them. */
     private static final int BURST_TURNS = 24;
 
-    private final Pacer pacer = new Pacer(TURN_MICROS, BURST_TURNS);
+    private final Pacer pacer = new Pacer(() -> TURN_MICROS, BURST_TURNS);
     private final long startNanos = System.nanoTime();
     private final List<Inbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;

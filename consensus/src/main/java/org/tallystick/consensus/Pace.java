@@ -1,0 +1,43 @@
+package org.tallystick.consensus;
+
+/**
+ * The time between two proposals, relays or envelopes under load. Each costs the group system calls, wake-ups and
+ * signature checks however little is in it, so a node that is short of CPU sends fewer and fuller ones. It can tell that
+ * it is by how late its turns begin.
+ */
+final class Pace {
+    private static final long TIMES_LATENESS = Long.getLong("tally.paceGain", 8);
+    private static final long MAX_STRETCH = 3;
+    private static final long STEP_MICROS = 1_000;
+
+    /** A collector's pause says nothing about the load. */
+    private static final long MAX_SAMPLE_MICROS = 4_000;
+
+    private static final int SAMPLES = 64;
+
+    private final long leastMicros;
+    private long micros;
+    private long dueAt = Long.MAX_VALUE;
+    private long latenessSum;
+
+    Pace(long leastMicros) {
+        this.leastMicros = Long.getLong("tally.pace", leastMicros);
+        micros = this.leastMicros;
+    }
+
+    long micros() {
+        return micros;
+    }
+
+    void onTurnEnded(long nextDueAt) {
+        dueAt = nextDueAt;
+    }
+
+    void onTurnBegun(long now) {
+        if (now >= dueAt) {
+            latenessSum += Math.min(now - dueAt, MAX_SAMPLE_MICROS) - latenessSum / SAMPLES;
+            long stretch = TIMES_LATENESS * latenessSum / SAMPLES / STEP_MICROS * STEP_MICROS;
+            micros = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
+        }
+    }
+}
