@@ -1,13 +1,10 @@
 package org.tallystick.consensus;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.tallystick.consensus.message.Collected;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.consensus.message.Voting;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
@@ -24,7 +21,6 @@ final class Ordering {
     private final Rounds rounds;
     private final Settlement settlement;
     private final int quorum;
-    private final List<Collected.Entry> collected = new ArrayList<>();
 
     Ordering(Context context, Partitions partitions, Rounds rounds, Settlement settlement) {
         this.context = context;
@@ -48,9 +44,6 @@ final class Ordering {
     /** The vote is the envelope's statement at {@code index}. */
     void onVote(Statement.Vote vote, Envelope envelope, int index) {
         Round round = rounds.get(vote.bundle());
-        if (Voting.CHOSEN == Voting.COLLECTED && (round == null || round.proposer != context.self())) {
-            return;
-        }
         if (round == null
                 ? rounds.wasFinished(vote.bundle())
                 : round.tally(vote.phase()).isFull()) {
@@ -60,33 +53,7 @@ final class Ordering {
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
         } else if (round.tally(vote.phase()).count(signed)) {
-            Tally tally = round.tally(vote.phase());
-            if (Voting.CHOSEN == Voting.COLLECTED && tally.votes().size() >= quorum) {
-                collected.add(new Collected.Entry(vote.phase(), vote.bundle(), tally.votes()));
-            }
             advance(round);
-        }
-    }
-
-    void onCollected(Collected.Entry entry) {
-        Round round = rounds.get(entry.bundle());
-        boolean mayMove = false;
-        for (SignedVote vote : entry.votes()) {
-            if (round == null) {
-                rounds.keepEarly(entry.bundle(), entry.phase(), vote);
-            } else {
-                mayMove |= round.tally(entry.phase()).count(vote);
-            }
-        }
-        if (round != null && mayMove) {
-            advance(round);
-        }
-    }
-
-    void broadcastCollected() {
-        if (!collected.isEmpty()) {
-            context.effects.broadcast(new Collected(List.copyOf(collected)));
-            collected.clear();
         }
     }
 

@@ -9,7 +9,6 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.consensus.message.Voting;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Phase;
@@ -112,12 +111,7 @@ final class Outbox {
         }
         witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
         witnessed.clear();
-        int recipients = Voting.CHOSEN == Voting.COLLECTED && statements.isEmpty() ? 0 : -1;
-        for (Round round : voting) {
-            recipients |= 1 << round.proposer;
-        }
         var flush = new Flush(records, takeStatements());
-        flush.recipients = recipients;
         records = new ArrayList<>();
         flushingBytes = waitingBytes;
         waitingBytes = 0;

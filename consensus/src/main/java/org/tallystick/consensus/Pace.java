@@ -6,7 +6,7 @@ package org.tallystick.consensus;
  * it is by how late its turns begin.
  */
 final class Pace {
-    private static final long TIMES_LATENESS = Long.getLong("tally.paceGain", 8);
+    private static final long TIMES_LATENESS = 8;
     private static final long MAX_STRETCH = 3;
     private static final long STEP_MICROS = 1_000;
 
@@ -21,8 +21,8 @@ final class Pace {
     private long latenessSum;
 
     Pace(long leastMicros) {
-        this.leastMicros = Long.getLong("tally.pace", leastMicros);
-        micros = this.leastMicros;
+        this.leastMicros = leastMicros;
+        micros = leastMicros;
     }
 
     long micros() {

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
-import org.tallystick.consensus.message.Collected;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -138,7 +137,6 @@ public final class Replica {
                     ordering.onProposal(sender, proposal, inspected.admitted());
                 }
             }
-            case Collected collected -> collected.quorums().forEach(ordering::onCollected);
             case Envelope envelope -> onEnvelope(envelope);
             case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
             case NewViews starts ->
@@ -217,7 +215,6 @@ public final class Replica {
             followUpChanges();
         }
         viewStarts.broadcastStarts();
-        ordering.broadcastCollected();
         proposer.proposeIfDue();
         followUpChanges();
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());

@@ -3,7 +3,7 @@ package org.tallystick.consensus;
 /**
  * A replica's timers and bounds. None of them bears on safety.
  *
- * @param paceMicros under load, the time between two proposals, two relays or two envelopes; a short burst goes at once
+ * @param paceMicros under load, the least time between two proposals, two relays or two envelopes; a short burst goes at once
  * @param heartbeatMicros the time between heartbeats
  * @param silenceMicros a peer not heard for this long is taken for dead
  * @param minPatienceMicros the least time that a slice may take before it counts as late

@@ -8,9 +8,6 @@ public final class Flush {
     final List<JournalRecord> records;
     final List<Statement> statements;
 
-    /** One bit for each member that is to be sent the envelopes. */
-    public int recipients = -1;
-
     public Flush(List<JournalRecord> records, List<Statement> statements) {
         this.records = records;
         this.statements = statements;

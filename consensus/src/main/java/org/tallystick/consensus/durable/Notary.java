@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.Voting;
 import org.tallystick.ledger.crypto.SigningKey;
 
 /** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync. Runs on the disk thread. */
@@ -24,17 +23,6 @@ public final class Notary {
         // A crash before this returns is safe, because no peer has heard these statements.
         journal.appendAndSync(flush.records);
         var envelopes = new ArrayList<Envelope>(1);
-        if (Voting.CHOSEN == Voting.EACH) {
-            for (int i = 1; i < flush.statements.size(); i++) {
-                envelopes.add(Envelope.sign(
-                        seat.roster(),
-                        seat.groupId(),
-                        seat.member(),
-                        key,
-                        List.of(flush.statements.getFirst(), flush.statements.get(i))));
-            }
-            return envelopes;
-        }
         for (int from = 0; from < flush.statements.size(); from += Envelope.MAX_STATEMENTS) {
             int to = Math.min(from + Envelope.MAX_STATEMENTS, flush.statements.size());
             envelopes.add(Envelope.sign(

@@ -12,7 +12,6 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Succession;
-import org.tallystick.consensus.message.Collected;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -39,7 +38,6 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
 
 /**
@@ -90,16 +88,6 @@ public final class Inspector {
             }
             case Relay relay -> publishers.inspect(relay, tagsSuffice, result);
             case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
-            case Collected collected -> {
-                for (Collected.Entry entry : collected.quorums()) {
-                    for (SignedVote vote : entry.votes()) {
-                        verifier.verifyEndorsement(
-                                seat.groupId(),
-                                entry.phase().statement(entry.bundle(), vote.leaves()),
-                                vote.endorsement());
-                    }
-                }
-            }
             case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
             case NewViews views -> {
                 for (NewView view : views.views()) {

@@ -7,7 +7,6 @@ import org.tallystick.ledger.codec.MalformedException;
 /** What nodes send each other. Any of it may be lost, late, repeated or out of order. */
 public sealed interface PeerMessage extends Encodable
         permits Proposal,
-                Collected,
                 Envelope,
                 Relay,
                 Heartbeat,
@@ -35,7 +34,6 @@ public sealed interface PeerMessage extends Encodable
             case Rejoin.TYPE -> Rejoin.readBody(in);
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
-            case Collected.TYPE -> Collected.readBody(in);
             case Doubt.TYPE -> Doubt.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };

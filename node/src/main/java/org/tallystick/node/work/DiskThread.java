@@ -51,17 +51,7 @@ public final class DiskThread implements AutoCloseable {
         syncMicros.add((System.nanoTime() - start) / 1000);
         syncs.increment();
         signed.add(envelopes.size());
-        for (Envelope envelope : envelopes) {
-            if (flush.recipients == -1) {
-                peers.broadcast(envelope);
-                continue;
-            }
-            for (int member = 0; member < Integer.SIZE; member++) {
-                if ((flush.recipients >> member & 1) == 1 && member != envelope.signer()) {
-                    peers.send(member, envelope);
-                }
-            }
-        }
+        envelopes.forEach(peers::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
         notary.afterSeal();
     }

@@ -3,7 +3,6 @@ package org.tallystick.simulator.world;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.tallystick.consensus.message.Collected;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -34,7 +33,6 @@ public final class Describe {
         return switch (message) {
             case Proposal proposal -> "PROPOSE " + all(proposal.entries(), Describe::entry);
             case Envelope envelope -> all(envelope.statements(), statement -> statement(statement, chronicle));
-            case Collected collected -> collected.quorums().size() + " quorums";
             case Doubt doubt -> "doubt about " + slice(doubt.header());
             case Relay relay ->
                 (relay.isLate() ? "late " : "relay ")
