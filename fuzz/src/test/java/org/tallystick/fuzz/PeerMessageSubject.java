@@ -2,17 +2,21 @@ package org.tallystick.fuzz;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 
-/** Any bytes from a peer, through the decoder and the inspector. History that passes must be the true history. */
+/** Any bytes from a peer, through the decoder and the inspector. Slices and history that pass must be the true ones. */
 final class PeerMessageSubject implements Subject {
     private final Inspector inspector = new Inspector(
             new Seat(Recording.FOUNDERS.roster(), 0, 0),
@@ -26,30 +30,45 @@ final class PeerMessageSubject implements Subject {
         CertifiedRange range = Recording.HONEST.ranges().getLast();
         messages.add(new HistoryReply(1, List.of(range)));
         messages.add(new LockChain(range.certificate(), range.batches()));
+        for (PeerMessage message : Recording.HONEST.peerMessages) {
+            if (message instanceof Relay relay) {
+                var first = relay.submissions().getFirst();
+                messages.add(Doubt.of(first.slice(), first.admission()));
+            }
+        }
         return Recording.samples(messages);
     }
 
     @Override
     public void run(byte[] input) {
-        Decoding.strictly(input, PeerMessage::read)
-                .filter(this::passesFromSomeone)
-                .ifPresent(message -> {
-                    if (message instanceof HistoryReply reply) {
-                        reply.ranges()
-                                .forEach(range -> range.batches()
-                                        .forEach(batch -> Subject.require(
-                                                Recording.HONEST.isInLog(batch.header()), "false history passed")));
-                    }
-                });
-    }
-
-    private boolean passesFromSomeone(PeerMessage message) {
-        return IntStream.range(1, Story.MEMBERS).anyMatch(sender -> {
-            try {
-                return inspector.inspect(sender, message).sender() == sender;
-            } catch (InvalidProofException e) {
-                return false;
+        Decoding.strictly(input, PeerMessage::read).ifPresent(message -> {
+            for (int sender = 1; sender < Story.MEMBERS; sender++) {
+                try {
+                    requireTruth(inspector.inspect(sender, message));
+                } catch (InvalidProofException rejected) {
+                    // It may yet pass as another member's.
+                }
             }
         });
+    }
+
+    private static void requireTruth(Inspected passed) {
+        passed.slices().forEach(slice -> requireSent(slice.submission().slice()));
+        if (passed.message() instanceof Proposal proposal) {
+            passed.admitted().stream()
+                    .forEach(entry ->
+                            proposal.entries().get(entry).batch().slices().forEach(PeerMessageSubject::requireSent));
+        } else if (passed.message() instanceof HistoryReply reply) {
+            for (CertifiedRange range : reply.ranges()) {
+                range.batches()
+                        .forEach(batch ->
+                                Subject.require(Recording.HONEST.isInLog(batch.header()), "false history passed"));
+            }
+        }
+        Subject.require(!passed.isProofOfMalice(), "an honest app was framed");
+    }
+
+    private static void requireSent(Slice slice) {
+        Subject.require(Recording.HONEST.chronicle.admissionOf(slice).isPresent(), "a forged slice passed");
     }
 }

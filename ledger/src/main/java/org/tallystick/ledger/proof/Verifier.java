@@ -36,7 +36,7 @@ public final class Verifier {
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
     public void verifyAfter(ChainHead from, CertifiedRange range) throws InvalidProofException {
-        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
+        checkContinues(from, range);
         verify(range);
     }
 
@@ -52,7 +52,7 @@ public final class Verifier {
      * certificate may be of no use to a third party.
      */
     public void verifyServedAfter(ChainHead from, CertifiedRange range, int server) throws InvalidProofException {
-        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
+        checkContinues(from, range);
         verifyLinks(range.batches());
         BatchHeader header = range.last().header();
         QuorumProof proof = range.certificate();
@@ -65,6 +65,10 @@ public final class Verifier {
                 missing--;
             }
         }
+    }
+
+    private static void checkContinues(ChainHead from, CertifiedRange range) throws InvalidProofException {
+        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
     }
 
     public static void verifyLinks(List<Batch> batches) throws InvalidProofException {
