@@ -82,7 +82,8 @@ final class FrameReader implements ConnectionHandler {
             driver.setTime();
             decode(payload, false).accept(receiver);
         } else {
-            join(connection, payload.remaining()).input = decode(payload, false);
+            Consumer<Network.Receiver> input = decode(payload, false);
+            join(connection, payload.remaining()).input = input;
         }
     }
 

@@ -25,6 +25,9 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.wire.ToClient;
 
 class SubscribingTest {
@@ -59,6 +62,32 @@ class SubscribingTest {
                 .isEqualTo(List.of(FIRST, 2L, 2L, "member-0", "author"));
         assertThat(c.chainHash())
                 .isEqualTo(exchange.log.of(FIRST_ID).get(0).first().hash());
+    }
+
+    @Test
+    void withFewSignatureChecksItsMembersOwnSignatureStillDoesNotCountTwice() {
+        App thrifty = exchange.app(ClientOptions.DEFAULT.withFewSignatureChecks());
+        exchange.home().says = message ->
+                message instanceof ToClient.Deliver deliver && deliver.range().partition() == FIRST_ID
+                        ? new ToClient.Deliver(signedOnlyByTheFirstTwo(deliver.range()))
+                        : message;
+        thrifty.subscriber().seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> thrifty.messages.size() == 4);
+
+        assertThat(thrifty.texts()).containsExactly("a", "b", "c", "d");
+        assertThat(thrifty.messages).noneMatch(message -> message.sourceMember() == ScriptedExchange.HOME);
+    }
+
+    private static CertifiedRange signedOnlyByTheFirstTwo(CertifiedRange range) {
+        QuorumProof genuine = range.certificate();
+        Endorsement own = genuine.votes().get(0).endorsement();
+        List<SignedVote> votes = genuine.votes().stream()
+                .map(vote -> vote.signer() < 2
+                        ? vote
+                        : new SignedVote(vote.leaves(), new Endorsement(vote.signer(), own.path(), own.signature())))
+                .toList();
+        return new CertifiedRange(
+                range.batches(), new QuorumProof(genuine.phase(), genuine.leaf(), genuine.path(), votes));
     }
 
     @Test

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -177,6 +181,28 @@ class VerifierTest {
                 () -> verifier.verifyServedAfter(
                         genesis, range(proof(roster, Phase.ATTEST, LeafSet.ALL, 1, 1, 2, 3, 4)), 0),
                 "twice");
+    }
+
+    @Test
+    void encodedVotesAreRefusedExactlyWhenDecodedOnesWouldBe() {
+        LeafSet some = LeafSet.of(BitSet.valueOf(new long[] {0b110}), 3);
+        byte[] good = proof(roster, Phase.ATTEST, some, 0, 1).votes().encode();
+        for (int i = 0; i < 8 * good.length; i++) {
+            byte[] changed = good.clone();
+            changed[i / 8] ^= (byte) (1 << i % 8);
+            assertThat(decoded(changed, Votes::read))
+                    .isEqualTo(decoded(changed, in -> in.list(Group.MAX_SIZE, SignedVote::read)));
+        }
+    }
+
+    private static Optional<String> decoded(byte[] bytes, Function<ByteReader, List<SignedVote>> read) {
+        List<SignedVote> votes;
+        try {
+            votes = ByteReader.decode(bytes, read);
+        } catch (MalformedException e) {
+            return Optional.empty();
+        }
+        return Optional.of(HexFormat.of().formatHex(new ByteWriter().list(votes).toArray()));
     }
 
     private static void assertRejected(ThrowingCallable check, String reason) {
