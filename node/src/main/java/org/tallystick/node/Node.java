@@ -33,6 +33,7 @@ import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Keeping;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.transport.Identity;
@@ -104,7 +105,12 @@ public final class Node implements AutoCloseable {
         statistics.gauge("signatures.credentials-checked", inspector::credentialChecks);
         statistics.gauge("signatures.members-suspected", inspector::suspectedMembers);
         Store store = own(
-                DataFolder.open(config.dataFolder(), seat, StoreOptions.DEFAULT, wiring::disk, LOG::info),
+                DataFolder.open(
+                        config.dataFolder(),
+                        seat,
+                        StoreOptions.DEFAULT.with(Keeping.onDisk(config.diskMibPerSecond())),
+                        wiring::disk,
+                        LOG::info),
                 Store::close);
         RecoveredState recovered = store.recovered();
 

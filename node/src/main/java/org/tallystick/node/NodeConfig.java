@@ -9,6 +9,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.upkeep.Scrubber;
+import org.tallystick.storage.Keeping;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
@@ -19,6 +20,7 @@ import org.tallystick.transport.config.Section;
  *
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
+ * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
  * @param maxClients lowered at start if the limit on open files demands it
  */
 public record NodeConfig(
@@ -29,6 +31,7 @@ public record NodeConfig(
         Address clientListen,
         int maxClients,
         int catchUpMibPerSecond,
+        int diskMibPerSecond,
         Threads threads,
         Scrubber.Pace scrub,
         Tuning tuning) {
@@ -80,6 +83,7 @@ public record NodeConfig(
                 in.has("clientListen") ? in.address("clientListen") : listed.clientAddress(),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
+                in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);

@@ -6,15 +6,19 @@ import org.tallystick.ledger.log.Limits;
  * When batches are written only once: their journal segments are then kept as history. That halves the disk's load, but a
  * partition is read back one batch at a time, and whatever else is in the segments stays too.
  *
- * @param batchBytes the least mean size of a block's batches
- * @param busyBatchBytes the same while the journal grows faster than {@link #BUSY_BYTES_PER_MILLI}, or faster than
- *     checkpoints can empty it
- * @param percent how much of a checkpoint's journal such blocks, all of one retention, must make up
+ * @param batchBytes blocks whose batches are this large on average gain nothing from being sorted
+ * @param diskBytesPerSecond what the disk can keep up for this node. Smaller batches are sorted only within that
+ * @param percent how much of a checkpoint's journal the blocks that stay, all of one retention, must make up
  */
-public record Keeping(int batchBytes, int busyBatchBytes, int percent) {
-    public static final int BUSY_BYTES_PER_MILLI = 32 * Limits.KIB;
-    public static final Keeping DEFAULT = new Keeping(64 * Limits.KIB, 3 * Limits.KIB, 80);
+public record Keeping(int batchBytes, long diskBytesPerSecond, int percent) {
+    public static final int DEFAULT_DISK_MIB_PER_SECOND = 1000;
+    public static final Keeping DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
+    public static final Keeping NEVER = new Keeping(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101);
 
-    /** For tests and simulations: some checkpoints keep their segments, and some do not. */
-    public static final Keeping OFTEN = new Keeping(0, 0, 15);
+    /** For tests and simulations: some checkpoints keep their segments, and some of those are sorted later. */
+    public static final Keeping OFTEN = new Keeping(2 * Limits.KIB, 8 * Limits.KIB, 15);
+
+    public static Keeping onDisk(int mibPerSecond) {
+        return new Keeping(64 * Limits.KIB, (long) mibPerSecond * Limits.MIB, 70);
+    }
 }

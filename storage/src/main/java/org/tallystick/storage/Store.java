@@ -182,12 +182,13 @@ public final class Store implements Journal, History, AutoCloseable {
         }
     }
 
-    /** Call it about once a second. It also has the executor free space, which nothing else would on an idle node. */
+    /** Call it about once a second: it is all the clock that the store has. It also has the executor free space, which nothing else would on an idle node. */
     public DiskSpace diskSpace() {
         long free = freeBytes();
         long bytes = journalBytes.get();
         spares.want(bytes - journalBytesLastSecond >= options.checkpointBytes() / SPARES_WAIT_SECONDS
                 && free >= 2 * options.reserveBytes());
+        archive.onSecond(bytes - journalBytesLastSecond);
         journalBytesLastSecond = bytes;
         reclaiming.schedule();
         return free < options.reserveBytes()

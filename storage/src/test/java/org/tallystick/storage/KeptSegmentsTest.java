@@ -40,15 +40,37 @@ class KeptSegmentsTest {
     }
 
     @Test
-    void batchesOfAPageOrSoAreSortedUnlessTheDiskIsBusy() {
-        var busy = new Machine(2);
-        busy.options = OPTIONS;
+    void smallBatchesAreSortedOnlyWhenTheDiskHasTimeAndACrashMeanwhileLosesNothing() {
+        List<List<JournalRecord>> script = script(new Traffic(), 500, 4 * Limits.KIB, 10);
+        int crashes = 0;
+        for (int step = 0; step == crashes; step++) {
+            var slow = new Machine(step);
+            slow.options = OPTIONS.with(Keeping.onDisk(1));
+            Store store = slow.start();
+            for (int i = 0; i < script.size(); i++) {
+                store.appendAndSync(script.get(i));
+                passSeconds(slow, store, i % 100 == 99 ? 1 : 0);
+                slow.runBackground();
+            }
+            assertThat(store.locate(7, 130).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
 
-        Store calmStore = machine.run(script(new Traffic(), 200, 8 * Limits.KIB, 10));
-        Store busyStore = busy.run(script(new Traffic(), 200, 8 * Limits.KIB, 0));
+            slow.power.cutAfter(step);
+            try {
+                passSeconds(slow, store, 10);
+            } catch (Power.Cut cut) {
+                crashes++;
+            }
+            slow.power.restore();
+            slow.losePower();
+            Store restarted = slow.start();
+            passSeconds(slow, restarted, 20);
 
-        assertThat(calmStore.locate(7, 1).orElseThrow().file()).matches("history-[0-9]+");
-        assertThat(busyStore.locate(7, 1).orElseThrow().file()).matches("history-[0-9]+\\.0");
+            assertThat(slow.files("history-")).isNotEmpty().allMatch(file -> file.matches("history-[0-9]+"));
+            assertThat(Machine.scrubAll(restarted)).isEmpty();
+            assertThat(restarted.read(7, 0, 2 * Limits.MIB).orElseThrow().batches())
+                    .hasSize(250);
+        }
+        assertThat(crashes).isGreaterThan(8);
     }
 
     @Test
@@ -94,6 +116,13 @@ class KeptSegmentsTest {
 
         assertThat(Machine.scrubAll(store)).isEmpty();
         Model.of(script).assertHistory(store, own.random);
+    }
+
+    private static void passSeconds(Machine machine, Store store, int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            store.diskSpace();
+            machine.runBackground();
+        }
     }
 
     private static List<List<JournalRecord>> script(Traffic traffic, int batches, int bytes, int gapMillis) {

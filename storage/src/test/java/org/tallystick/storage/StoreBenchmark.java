@@ -49,7 +49,12 @@ public final class StoreBenchmark {
         Path folder = Path.of(args[1]);
         long start = System.nanoTime();
         Store store = DataFolder.open(
-                folder, Samples.SEAT, StoreOptions.DEFAULT, StoreBenchmark::metered, System.out::println);
+                folder,
+                Samples.SEAT,
+                StoreOptions.DEFAULT.with(
+                        Keeping.onDisk(Integer.getInteger("disk", Keeping.DEFAULT_DISK_MIB_PER_SECOND))),
+                StoreBenchmark::metered,
+                System.out::println);
         double seconds = (System.nanoTime() - start) / 1e9;
         store.recovered();
         System.gc();

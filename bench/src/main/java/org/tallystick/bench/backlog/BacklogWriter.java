@@ -38,7 +38,9 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Keeping;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
 import org.tallystick.transport.config.KeyFile;
 
 /**
@@ -84,7 +86,10 @@ final class BacklogWriter {
 
     static void write(ExchangeFolder exchange, int partitions, long messages) {
         Consumer<String> notes = System.err::println;
-        try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
+        // This writes as fast as it can, which a store would take for overload and leave the sorting for later.
+        StoreOptions options = StoreOptions.DEFAULT.with(Keeping.NEVER);
+        try (Store store = DataFolder.open(
+                exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), options, disk -> disk, notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
             byte[] command = new CreateTopic(TOPIC, partitions).encode();
             writer.certify(List.of(List.of(writer.batch(Catalog.GOVERNANCE_PARTITION, 0, command))));

@@ -12,6 +12,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.Keeping;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
@@ -71,7 +72,13 @@ public final class Founding {
         for (int i = 0; i < sites.size(); i++) {
             KeyFile.writeAuthority(exchange.authorityFile(i), authorities.get(i));
             KeyFile.write(exchange.keyFile(i), nodeKeys.get(i));
-            writeConfig(exchange, i);
+            String host = sites.get(i).peerAddress().host();
+            writeConfig(
+                    exchange,
+                    i,
+                    sites.stream()
+                            .filter(site -> site.peerAddress().host().equals(host))
+                            .count());
         }
         exchange.issue(0, "default").write(exchange.profileFile(), exchange.rosterFile());
         // Last, so that a folder with a roster is complete.
@@ -79,7 +86,8 @@ public final class Founding {
         return exchange;
     }
 
-    private static void writeConfig(ExchangeFolder exchange, int member) {
+    /** Nodes on one machine share its disk. */
+    private static void writeConfig(ExchangeFolder exchange, int member, long nodesOnMachine) {
         Path file = exchange.configFile(member);
         JsonFile.write(
                 file,
@@ -87,6 +95,7 @@ public final class Founding {
                         .put("roster", JsonFile.relative(file, exchange.rosterFile()))
                         .put("member", exchange.roster().memberName(member))
                         .put("keys", JsonFile.relative(file, exchange.keyFile(member)))
-                        .put("data", JsonFile.relative(file, exchange.dataFolder(member))));
+                        .put("data", JsonFile.relative(file, exchange.dataFolder(member)))
+                        .put("diskMibPerSecond", Keeping.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine));
     }
 }

@@ -28,11 +28,13 @@ public final class Archive {
     private final Reclaimer reclaimer;
     private final int fileBytes;
     private final Keeping keeping;
+    private final DiskBudget budget;
     private volatile @Nullable Filing filing;
     private long nextFile;
 
     private Archive(Disk disk, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping) {
         this.keeping = keeping;
+        this.budget = new DiskBudget(keeping.diskBytesPerSecond(), 16L * fileBytes);
         this.fileBytes = fileBytes;
         this.disk = disk;
         this.spares = spares;
@@ -57,7 +59,7 @@ public final class Archive {
             if (number >= indexedUpTo) {
                 archive.nextFile = number + 1;
                 try {
-                    archive.index.add(HistoryFile.read(disk, number), archive.nextFile);
+                    archive.adopt(HistoryFile.read(disk, number));
                 } catch (MalformedException e) {
                     archive.giveUpOn(number, e, notes);
                 }
@@ -78,10 +80,11 @@ public final class Archive {
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<Arrival> arrivals, JournalSpan span) throws IOException {
-        // A span is usually four files long. A short one would pin whole segments for the sake of a little data.
-        List<Arrival> staying = span.bytes() < 2L * fileBytes
-                ? List.of()
-                : KeptSegments.choose(arrivals, span, keeping, span.bytes() >= 5L * fileBytes);
+        // A span is usually four files long. A long one shows that checkpoints do not keep up.
+        boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
+        // A short one would pin whole segments for the sake of a little data.
+        List<Arrival> staying =
+                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping, isTight);
         var toCopy = new ArrayList<>(arrivals);
         if (!staying.isEmpty() && KeptSegments.keep(disk, spares, nextFile, span)) {
             adopt(Filing.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
@@ -147,10 +150,16 @@ public final class Archive {
         return blocks;
     }
 
-    /** Frees what the trim points allow. They must be durable already. */
+    /** Frees what the trim points allow. They must be durable already. It also sorts a file, if one waits and there is time. */
     public synchronized void reclaim(TrimPoints trimmed) throws IOException {
         spares.deleteUnwanted();
         reclaimer.run(trimmed, nextFile);
+        reclaimer.sortNext(trimmed, budget);
+    }
+
+    /** Tells it how much the journal has grown in the last second. */
+    public void onSecond(long journalBytes) {
+        budget.onSecond(journalBytes);
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
@@ -184,6 +193,8 @@ public final class Archive {
     }
 
     void adopt(HistoryFile file) throws IOException {
-        index.add(file, file.number() + 1);
+        long bytes = file.blocks().stream().mapToLong(BlockEntry::batchBytes).sum();
+        long batches = file.blocks().stream().mapToLong(BlockEntry::batchCount).sum();
+        index.add(file, file.keptBytes() > 0 && bytes < batches * keeping.batchBytes());
     }
 }

@@ -26,6 +26,9 @@ final class ArchiveIndex {
     /** By the end of its lifetime, and its number: a file's {@link Inventory}. */
     private static final char FILES = 'F';
 
+    /** Keyed like {@link #FILES}: those whose batches stayed in the journal's order only for lack of time. */
+    private static final char UNSORTED = 'U';
+
     /** The number above those of all the files that are indexed. */
     private static final char NEXT_FILE = 'N';
 
@@ -42,8 +45,8 @@ final class ArchiveIndex {
             return new FileKey(endMillis, file + 1);
         }
 
-        private byte[] bytes() {
-            return key(FILES).i64(endMillis).i64(file).toArray();
+        private byte[] bytes(char table) {
+            return key(table).i64(endMillis).i64(file).toArray();
         }
     }
 
@@ -55,13 +58,17 @@ final class ArchiveIndex {
         return get(key(NEXT_FILE).toArray(), ByteReader::u64).orElse(0L);
     }
 
-    void add(HistoryFile file, long nextFile) throws IOException {
+    void add(HistoryFile file, boolean isUnsorted) throws IOException {
         var entries = new ArrayList<KeyValueStore.Entry>(file.blocks().size() + 2);
         file.blocks()
                 .forEach(block ->
                         entries.add(entry(blockKey(block.partition(), block.lastHeight(), file.number()), block)));
-        entries.add(entry(new FileKey(file.lifetime().endMillis(), file.number()).bytes(), Inventory.of(file)));
-        entries.add(entry(key(NEXT_FILE).toArray(), out -> out.i64(nextFile)));
+        var place = new FileKey(file.lifetime().endMillis(), file.number());
+        entries.add(entry(place.bytes(FILES), Inventory.of(file)));
+        if (isUnsorted) {
+            entries.add(entry(place.bytes(UNSORTED), _ -> {}));
+        }
+        entries.add(entry(key(NEXT_FILE).toArray(), out -> out.i64(file.number() + 1)));
         store.write(entries);
     }
 
@@ -69,7 +76,8 @@ final class ArchiveIndex {
         var entries = new ArrayList<KeyValueStore.Entry>(blocks.size() + 1);
         blocks.forEach(block -> entries.add(
                 KeyValueStore.Entry.removing(blockKey(block.partition(), block.lastHeight(), file.file()))));
-        entries.add(KeyValueStore.Entry.removing(file.bytes()));
+        entries.add(KeyValueStore.Entry.removing(file.bytes(FILES)));
+        entries.add(KeyValueStore.Entry.removing(file.bytes(UNSORTED)));
         store.write(entries);
     }
 
@@ -121,14 +129,22 @@ final class ArchiveIndex {
     }
 
     Optional<FileKey> fileFrom(FileKey from) throws IOException {
-        return ceiling(from.bytes())
-                .filter(entry -> entry.key()[0] == FILES)
+        return first(FILES, from);
+    }
+
+    Optional<FileKey> unsortedFrom(FileKey from) throws IOException {
+        return first(UNSORTED, from);
+    }
+
+    private Optional<FileKey> first(char table, FileKey from) throws IOException {
+        return ceiling(from.bytes(table))
+                .filter(entry -> entry.key()[0] == table)
                 .map(entry -> ByteBuffer.wrap(entry.key()))
                 .map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
     }
 
     Optional<Inventory> inventory(FileKey file) throws IOException {
-        return get(file.bytes(), Inventory::read);
+        return get(file.bytes(FILES), Inventory::read);
     }
 
     <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {

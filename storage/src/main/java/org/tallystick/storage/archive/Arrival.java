@@ -10,13 +10,8 @@ import org.tallystick.ledger.log.Retention;
  * @param lastTimeMillis the time of its last batch
  */
 public record Arrival(
-        BlockStart start,
-        int batchCount,
-        int batchBytes,
-        long firstTimeMillis,
-        long lastTimeMillis,
-        Retention retention,
-        Source source) {
+        BlockStart start, int batchCount, int batchBytes, long lastTimeMillis, Retention retention, Source source) {
+
     /** Writes each batch's length, the batches and the certificate, or throws {@link MalformedException} if they are damaged. */
     public interface Source {
         void writeTo(ByteWriter out, JournalCopier journal) throws IOException;

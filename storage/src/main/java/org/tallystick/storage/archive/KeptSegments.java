@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.Spares;
@@ -31,13 +32,8 @@ final class KeptSegments {
     }
 
     /** Those of the arrivals that are to stay where they are, if any. */
-    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping, boolean isBehind) {
-        long firstMillis =
-                arrivals.stream().mapToLong(Arrival::firstTimeMillis).min().orElse(0);
-        long lastMillis =
-                arrivals.stream().mapToLong(Arrival::lastTimeMillis).max().orElse(0);
-        boolean isBusy = isBehind || span.bytes() / Keeping.BUSY_BYTES_PER_MILLI >= lastMillis - firstMillis;
-        long leastBytes = isBusy ? keeping.busyBatchBytes() : keeping.batchBytes();
+    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping, boolean isDiskTight) {
+        long leastBytes = isDiskTight ? 0 : keeping.batchBytes();
         var byClass = new TreeMap<Integer, List<Arrival>>();
         for (Arrival arrival : arrivals) {
             if (arrival.batchBytes() >= leastBytes * arrival.batchCount()
@@ -75,6 +71,21 @@ final class KeptSegments {
             bytes += disk.size(Segments.name(segment));
         }
         return bytes;
+    }
+
+    /** Reads the segments in order, so that reading their batches partition by partition finds them in the page cache. */
+    static void warm(Disk disk, long file) {
+        var piece = ByteBuffer.allocate(256 * Limits.KIB);
+        try {
+            for (int index = 0; disk.exists(name(file, index)); index++) {
+                long size = disk.size(name(file, index));
+                for (long at = 0; at < size; at += piece.capacity()) {
+                    disk.read(name(file, index), at, piece.clear());
+                }
+            }
+        } catch (IOException e) {
+            // If it matters, the read of a batch runs into it too.
+        }
     }
 
     /** The file itself must be gone for good. What a crash leaves is for {@link #deleteOrphans}. */

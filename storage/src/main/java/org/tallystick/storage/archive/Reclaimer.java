@@ -29,6 +29,7 @@ final class Reclaimer {
     private final Cutter cutter;
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
+    private ArchiveIndex.FileKey nextToSort = ArchiveIndex.FileKey.FIRST;
     private long newsAtLastRun = -1;
     private boolean isTrimming;
     private boolean hasPutOff;
@@ -86,9 +87,7 @@ final class Reclaimer {
     }
 
     private boolean free(ArchiveIndex.FileKey key, Inventory file, TrimPoints trimmed) throws IOException {
-        List<Inventory.Item> needed = file.items().stream()
-                .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
-                .toList();
+        List<Inventory.Item> needed = neededOf(file, trimmed);
         if (!needed.isEmpty()) {
             long now = trimmed.newestMillis();
             if (isTrimming && file.lifetime().isExpiringAt(now)) {
@@ -109,6 +108,32 @@ final class Reclaimer {
         }
         delete(key, file);
         return true;
+    }
+
+    /** Makes up for one checkpoint that had no time to sort, unless its data is about to expire. */
+    void sortNext(TrimPoints trimmed, DiskBudget budget) throws IOException {
+        ArchiveIndex.FileKey key =
+                budget.isTight() ? null : index.unsortedFrom(nextToSort).orElse(null);
+        Inventory file = key == null ? null : index.inventory(key).orElse(null);
+        if (key != null
+                && file != null
+                && trimmed.newestMillis() < file.lifetime().dyingFromMillis()) {
+            // It is read once and written once.
+            if (!budget.spend(2 * file.bytes())) {
+                return;
+            }
+            KeptSegments.warm(disk, key.file());
+            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime())) {
+                delete(key, file);
+            }
+        }
+        nextToSort = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
+    }
+
+    private static List<Inventory.Item> neededOf(Inventory file, TrimPoints trimmed) {
+        return file.items().stream()
+                .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
+                .toList();
     }
 
     /**

@@ -55,7 +55,6 @@ public final class Repairs {
                             start,
                             range.batches().size(),
                             range.sizeBytes(),
-                            range.first().header().timeMillis(),
                             range.last().header().timeMillis(),
                             memory.retention(partition),
                             (out, _) -> Piece.of(range).writeWithLengths(out))),

@@ -19,7 +19,7 @@ final class GrowingBlock {
     private long[] places = new long[8 * JournalBlock.FIELDS];
     private int count;
     private long batchBytes;
-    private long firstTimeMillis;
+
     private long lastTimeMillis;
     private LockProof certificate;
 
@@ -56,7 +56,6 @@ final class GrowingBlock {
                     (long) batch.sizeBytes() << 32 | (i == chain.length - 1 ? record.length() : 0);
             batchBytes += batch.sizeBytes();
             lastTimeMillis = batch.header().timeMillis();
-            firstTimeMillis = at == 0 ? lastTimeMillis : firstTimeMillis;
         }
         certificate = proof;
     }
@@ -80,6 +79,6 @@ final class GrowingBlock {
     }
 
     Arrival arrival(RecordReader records, Retention retention) {
-        return new Arrival(start, count, (int) batchBytes, firstTimeMillis, lastTimeMillis, retention, view(records));
+        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records));
     }
 }

@@ -1,0 +1,32 @@
+package org.tallystick.storage.archive;
+
+/** How much of the disk's time is left for sorting. The journal comes first, because votes wait for it. Thread-safe. */
+final class DiskBudget {
+    private final long bytesPerSecond;
+    private final long maxSavedBytes;
+    private long journalBytesPerSecond;
+    private long savedBytes;
+
+    /** A fifth of the disk stays free, or queues would form in front of the syncs. */
+    DiskBudget(long diskBytesPerSecond, long maxSavedBytes) {
+        this.bytesPerSecond = diskBytesPerSecond * 4 / 5;
+        this.maxSavedBytes = maxSavedBytes;
+    }
+
+    synchronized void onSecond(long journalBytes) {
+        journalBytesPerSecond = (journalBytesPerSecond + journalBytes) / 2;
+        savedBytes = isTight() ? 0 : Math.min(maxSavedBytes, savedBytes + bytesPerSecond - 2 * journalBytesPerSecond);
+    }
+
+    /** True if what comes in cannot be written twice. */
+    synchronized boolean isTight() {
+        return 2 * journalBytesPerSecond > bytesPerSecond;
+    }
+
+    /** Whether there is time for this much extra work. If so, it is counted. */
+    synchronized boolean spend(long bytes) {
+        boolean isEnough = savedBytes >= Math.min(bytes, maxSavedBytes);
+        savedBytes -= isEnough ? bytes : 0;
+        return isEnough;
+    }
+}
