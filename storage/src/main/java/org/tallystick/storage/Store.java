@@ -164,8 +164,10 @@ public final class Store implements Journal, History, AutoCloseable {
         memory.add(frame);
         journalBytes.addAndGet(frame.header().frameBytes());
         applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
-        checkpointing.keepUp(options.checkpointBytes(), 2L * options.checkpointBytes());
-        if (checkpointing.behindBytes() >= options.checkpointBytes() * 5L / 4) {
+        // A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer.
+        long dueBytes = options.checkpointBytes() * (archive.isDiskTight() ? 3L : 2L) / 2;
+        checkpointing.keepUp(dueBytes, 2L * options.checkpointBytes());
+        if (checkpointing.behindBytes() >= dueBytes + options.checkpointBytes() / 4) {
             helpers.forEach(helper -> helper.keepUp(options.checkpointBytes() / 16, Long.MAX_VALUE));
         }
         reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());

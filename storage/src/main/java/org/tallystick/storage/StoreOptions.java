@@ -49,9 +49,9 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         return checkpointBytes / 4;
     }
 
-    /** What one checkpoint writes, with its state file. */
+    /** What one checkpoint can write. */
     long spareBytes() {
-        return 3L * checkpointBytes / 2;
+        return 2L * checkpointBytes;
     }
 
     /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */

@@ -52,7 +52,7 @@ class KeptSegmentsTest {
                 passSeconds(slow, store, i % 100 == 99 ? 1 : 0);
                 slow.runBackground();
             }
-            assertThat(store.locate(7, 130).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
+            assertThat(store.locate(7, 100).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
 
             slow.power.cutAfter(step);
             try {

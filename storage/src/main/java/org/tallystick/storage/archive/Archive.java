@@ -157,6 +157,10 @@ public final class Archive {
         reclaimer.sortNext(trimmed, budget);
     }
 
+    public boolean isDiskTight() {
+        return budget.isTight();
+    }
+
     /** Tells it how much the journal has grown in the last second. */
     public void onSecond(long journalBytes) {
         budget.onSecond(journalBytes);
