@@ -79,10 +79,11 @@ public final class Store implements Journal, History, AutoCloseable {
     private final List<Chore> helpers;
     private final Chore reclaiming;
     private final AtomicLong journalBytes;
-    private final Failure failure;
+    private final AtomicLong journalBytesLastSecond;
+private final Failure failure;
     private @Nullable RecoveredState recovered;
     private volatile boolean isClosed;
-    private volatile long journalBytesLastSecond;
+    
 
     private Store(
             Disk disk,
@@ -111,7 +112,7 @@ public final class Store implements Journal, History, AutoCloseable {
         // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
         long headStart = (long) options.checkpointBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStart));
-        journalBytesLastSecond = journalBytes.get();
+        journalBytesLastSecond = new AtomicLong(journalBytes.get());
         checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
         applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
         checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
@@ -187,15 +188,14 @@ public final class Store implements Journal, History, AutoCloseable {
     /** Call it about once a second: it is all the clock that the store has. It also has the executor free space, which nothing else would on an idle node. */
     public DiskSpace diskSpace() {
         long free = freeBytes();
-        long bytes = journalBytes.get();
-        spares.want(bytes - journalBytesLastSecond >= options.checkpointBytes() / SPARES_WAIT_SECONDS
-                && free >= 2 * options.reserveBytes());
-        archive.onSecond(bytes - journalBytesLastSecond);
-        journalBytesLastSecond = bytes;
-        reclaiming.schedule();
+        boolean hasRoom = free >= 2 * options.reserveBytes();
+long grown = journalBytes.get() - journalBytesLastSecond.getAndSet(journalBytes.get());
+spares.want(hasRoom && grown >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
+archive.onSecond(grown, hasRoom);
+reclaiming.schedule();
         return free < options.reserveBytes()
                 ? DiskSpace.EXHAUSTED
-                : free < 2 * options.reserveBytes() ? DiskSpace.LOW : DiskSpace.ENOUGH;
+                : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
     }
 
     public long freeBytes() {

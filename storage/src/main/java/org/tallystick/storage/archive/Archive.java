@@ -161,9 +161,8 @@ public final class Archive {
         return budget.isTight();
     }
 
-    /** Tells it how much the journal has grown in the last second. */
-    public void onSecond(long journalBytes) {
-        budget.onSecond(journalBytes);
+    /** Tells it how much the journal has grown in the last second, and whether there is room for a sorted copy. */
+public void onSecond(long journalBytes, boolean hasRoom) { budget.onSecond(journalBytes, hasRoom);
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
