@@ -80,10 +80,9 @@ public final class Store implements Journal, History, AutoCloseable {
     private final Chore reclaiming;
     private final AtomicLong journalBytes;
     private final AtomicLong journalBytesLastSecond;
-private final Failure failure;
+    private final Failure failure;
     private @Nullable RecoveredState recovered;
     private volatile boolean isClosed;
-    
 
     private Store(
             Disk disk,
@@ -189,13 +188,11 @@ private final Failure failure;
     public DiskSpace diskSpace() {
         long free = freeBytes();
         boolean hasRoom = free >= 2 * options.reserveBytes();
-long grown = journalBytes.get() - journalBytesLastSecond.getAndSet(journalBytes.get());
-spares.want(hasRoom && grown >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
-archive.onSecond(grown, hasRoom);
-reclaiming.schedule();
-        return free < options.reserveBytes()
-                ? DiskSpace.EXHAUSTED
-                : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
+        long grown = journalBytes.get() - journalBytesLastSecond.getAndSet(journalBytes.get());
+        spares.want(hasRoom && grown >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
+        archive.onSecond(grown, hasRoom);
+        reclaiming.schedule();
+        return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
     }
 
     public long freeBytes() {

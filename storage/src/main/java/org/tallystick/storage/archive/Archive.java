@@ -162,7 +162,8 @@ public final class Archive {
     }
 
     /** Tells it how much the journal has grown in the last second, and whether there is room for a sorted copy. */
-public void onSecond(long journalBytes, boolean hasRoom) { budget.onSecond(journalBytes, hasRoom);
+    public void onSecond(long journalBytes, boolean hasRoom) {
+        budget.onSecond(journalBytes, hasRoom);
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */

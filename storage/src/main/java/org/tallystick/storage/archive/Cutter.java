@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.device.Disk;
 
 /**
@@ -17,6 +18,9 @@ import org.tallystick.storage.device.Disk;
 final class Cutter {
     /** If this many of a block would fit, its batches are taken to be of one size. */
     private static final int SMALL_BLOCKS = 16;
+
+    /** Suffixes wait on the heap until they are written. */
+    private static final int MAX_SUFFIX_BYTES = 64 * Limits.MIB;
 
     private final Disk disk;
     private final ArchiveIndex index;
@@ -46,7 +50,7 @@ final class Cutter {
         for (int i = 0; i < cuts.size() && estimate <= maxBytes; i++) {
             estimate += estimate(file, cuts.get(i), maxBytes);
         }
-        if (estimate > maxBytes) {
+        if (estimate > maxBytes || estimate - bytes > MAX_SUFFIX_BYTES) {
             return Optional.empty();
         }
         // Only real sizes decide, or a block that cannot be cut would be moved again and again.

@@ -15,7 +15,9 @@ final class DiskBudget {
 
     synchronized void onSecond(long journalBytes, boolean hasRoom) {
         journalBytesPerSecond = (journalBytesPerSecond + journalBytes) / 2;
-        savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + bytesPerSecond - 2 * journalBytesPerSecond);
+        savedBytes = isTight() || !hasRoom
+                ? 0
+                : Math.min(maxSavedBytes, savedBytes + bytesPerSecond - 2 * journalBytesPerSecond);
     }
 
     /** True if what comes in cannot be written twice. */
