@@ -79,7 +79,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final List<Chore> helpers;
     private final Chore reclaiming;
     private final AtomicLong journalBytes;
-    private final AtomicLong journalBytesLastSecond;
+    private final AtomicLong journalBytesAtLastCall;
     private final Failure failure;
     private @Nullable RecoveredState recovered;
     private volatile boolean isClosed;
@@ -111,7 +111,7 @@ public final class Store implements Journal, History, AutoCloseable {
         // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
         long headStart = (long) options.checkpointBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStart));
-        journalBytesLastSecond = new AtomicLong(journalBytes.get());
+        journalBytesAtLastCall = new AtomicLong(journalBytes.get());
         checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
         applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
         checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
@@ -184,13 +184,22 @@ public final class Store implements Journal, History, AutoCloseable {
         }
     }
 
-    /** Call it about once a second: it is all the clock that the store has. It also has the executor free space, which nothing else would on an idle node. */
+    /** For a host that calls once a second. */
     public DiskSpace diskSpace() {
+        return diskSpace(1000);
+    }
+
+    /**
+     * Call it at least about once a second: it is all the clock that the store has. It also has the executor free space, which
+     * nothing else would on an idle node.
+     */
+    public DiskSpace diskSpace(long sinceLastCallMillis) {
         long free = freeBytes();
         boolean hasRoom = free >= 2 * options.reserveBytes();
-        long grown = journalBytes.get() - journalBytesLastSecond.getAndSet(journalBytes.get());
-        spares.want(hasRoom && grown >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
-        archive.onSecond(grown, hasRoom);
+        long bytes = journalBytes.get();
+        long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, sinceLastCallMillis);
+        spares.want(hasRoom && perSecond >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
+        archive.onTime(sinceLastCallMillis, perSecond, hasRoom);
         reclaiming.schedule();
         return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
     }

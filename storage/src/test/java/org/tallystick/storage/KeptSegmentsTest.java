@@ -56,7 +56,7 @@ class KeptSegmentsTest {
 
             slow.power.cutAfter(step);
             try {
-                passSeconds(slow, store, 10);
+                passSeconds(slow, store, 20);
             } catch (Power.Cut cut) {
                 crashes++;
             }

@@ -19,6 +19,7 @@ public final class SpaceWatch {
     private final Path folder;
     private final Inbox inbox;
     private volatile DiskSpace space = DiskSpace.ENOUGH;
+    private long lookedAtNanos = System.nanoTime();
     private volatile long freeBytes;
 
     public SpaceWatch(Store store, Path folder, Inbox inbox, Statistics statistics) {
@@ -36,7 +37,9 @@ public final class SpaceWatch {
     }
 
     private void look() {
-        DiskSpace found = store.diskSpace();
+        long now = System.nanoTime();
+        DiskSpace found = store.diskSpace((now - lookedAtNanos) / 1_000_000);
+        lookedAtNanos = now;
         freeBytes = store.freeBytes();
         if (found != space) {
             inbox.add(replica -> replica.setDiskSpace(found));

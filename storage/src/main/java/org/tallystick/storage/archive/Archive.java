@@ -161,9 +161,9 @@ public final class Archive {
         return budget.isTight();
     }
 
-    /** Tells it how much the journal has grown in the last second, and whether there is room for a sorted copy. */
-    public void onSecond(long journalBytes, boolean hasRoom) {
-        budget.onSecond(journalBytes, hasRoom);
+    /** Tells it how fast the journal has grown for a while, and whether there is room for a sorted copy. */
+    public void onTime(long millis, long journalBytesPerSecond, boolean hasRoom) {
+        budget.onTime(millis, journalBytesPerSecond, hasRoom);
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */

@@ -13,11 +13,12 @@ final class DiskBudget {
         this.maxSavedBytes = maxSavedBytes;
     }
 
-    synchronized void onSecond(long journalBytes, boolean hasRoom) {
-        journalBytesPerSecond = (journalBytesPerSecond + journalBytes) / 2;
-        savedBytes = isTight() || !hasRoom
-                ? 0
-                : Math.min(maxSavedBytes, savedBytes + bytesPerSecond - 2 * journalBytesPerSecond);
+    synchronized void onTime(long millis, long latestBytesPerSecond, boolean hasRoom) {
+        // It falls slowly, so that a stall of the disk does not pass for a calm.
+        journalBytesPerSecond +=
+                (latestBytesPerSecond - journalBytesPerSecond) / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 8);
+        long earned = Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
+        savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + earned);
     }
 
     /** True if what comes in cannot be written twice. */
