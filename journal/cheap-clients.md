@@ -41,8 +41,11 @@ about one wake-up for each message. An acknowledgement now cancels them, and the
 
 ## A busy publisher's pace
 
-A request costs a signature and a packet at both ends. While requests are out, the next waits a sixteenth of what an acknowledgement takes,
-from 1 to 4 ms. By arithmetic that saves little at 3 messages a second for each publisher, and over half at 1,000. It was not measured by itself.
+A request costs a signature and a packet at both ends. While requests are out, the next waits a twelfth of what acknowledgements take beyond the
+quickest, from 1 to 4 ms. By arithmetic that saves little at 3 messages a second for each publisher, and over half at 1,000. The saving was not measured by itself.
+
+*A wrong guess.* The first version waited a sixteenth of the whole time, up to 8 ms, and so took distance for load. With it, and other changes, `hot-partition.yaml`
+had a median of 119 ms and a p99 of 128, against the baseline's 111 and 123.
 
 ## Without shared verification
 

@@ -15,10 +15,17 @@ class PaceTest {
 
     @Test
     void itFollowsSlowAcknowledgementsUpToALimit() {
-        acknowledge(100, 48);
+        acknowledge(1, 10);
+        acknowledge(100, 46);
         assertThat(pace.micros()).isBetween(2_900L, 3_000L);
         acknowledge(100, 10_000);
         assertThat(pace.micros()).isBetween(3_900L, Pace.MAX_MICROS);
+    }
+
+    @Test
+    void distanceAloneDoesNotSlowItDown() {
+        acknowledge(100, 200);
+        assertThat(pace.micros()).isEqualTo(Pace.MIN_MICROS);
     }
 
     @Test
