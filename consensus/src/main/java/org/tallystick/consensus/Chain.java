@@ -29,7 +29,7 @@ final class Chain {
     private final List<Link> backed = new ArrayList<>(2);
 
     private long backedBytes;
-    private int rewinds;
+    private long rewinds;
     private ChainHead certified;
     private LogSummary summary;
     private Sequences sequences;
@@ -77,7 +77,7 @@ final class Chain {
     }
 
     /** Rises whenever the tip moves in any other way than by {@link #back}. */
-    int rewinds() {
+    long rewinds() {
         return rewinds;
     }
 
@@ -95,7 +95,7 @@ final class Chain {
     }
 
     /** If so, it holds the batch and all its ancestors. */
-    boolean backs(Batch batch) {
+    private boolean backs(Batch batch) {
         return isFirstBacked(batch) || backedAt(batch.height(), batch.hash()) != null;
     }
 

@@ -81,7 +81,7 @@ final class Deadlines {
     }
 
     private static boolean hasWork(Partition partition) {
-        return !partition.backlogs.isEmpty() || partition.hasUnfinishedBatches();
+        return partition.hasUnfinishedBatches() || !partition.backlogs.isEmpty();
     }
 
     private void check(Partition partition) {

@@ -59,6 +59,10 @@ final class Ordering {
 
     /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
     void retry(Partition partition) {
+        if (!partition.hasStuckSlots && !partition.hasFinishedSlots) {
+            return;
+        }
+        partition.hasFinishedSlots = false;
         List<Slot> slots = partition.slots;
         while (!slots.isEmpty() && slots.getFirst().isClosed) {
             slots.removeFirst();
@@ -199,6 +203,7 @@ final class Ordering {
                 return;
             }
             partition.back(slot.batch, leader);
+            slot.backedAt = chain.rewinds();
         }
         slot.isPrepared = true;
         partition.prepare(slot.leaf);
@@ -238,13 +243,14 @@ final class Ordering {
             return;
         }
         // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.
-        List<Batch> path = !isCertified && partition.chain.backs(slot.batch)
-                ? List.of()
-                : partition.chain.pathThrough(List.of(slot.batch));
+        boolean isBacked = slot.backedAt == partition.chain.rewinds();
+        List<Batch> path = isBacked && !isCertified ? List.of() : partition.chain.pathThrough(List.of(slot.batch));
         if (path == null) {
             return;
         }
-        partition.hold(slot.batch);
+        if (!isBacked) {
+            partition.hold(slot.batch);
+        }
         if (shouldAttest) {
             slot.isAttested = true;
             partition.commit(slot.leaf);

@@ -40,8 +40,11 @@ final class Partition {
     /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
     boolean hasStuckSlots;
 
+    /** True if a slot has been closed, or the certified head has moved, since its slots were last looked at. */
+    boolean hasFinishedSlots;
+
     /** The chain's {@link Chain#rewinds} when this leader last proposed all that it could, or -1 if a slice has come since. */
-    int drainedAt = -1;
+    long drainedAt = -1;
 
     // Whether it is on each of the replica's work lists.
     boolean isChanged;

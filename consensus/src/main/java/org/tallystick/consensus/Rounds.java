@@ -96,6 +96,7 @@ final class Rounds {
         if (slot.partition != null) {
             slot.partition.hasStuckSlots |=
                     slot.partition.slots.getFirst() != slot && !slot.partition.slots.getFirst().isClosed;
+            slot.partition.hasFinishedSlots = true;
             slot.partition.markChanged();
         }
     }

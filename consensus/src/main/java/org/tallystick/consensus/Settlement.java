@@ -33,6 +33,7 @@ final class Settlement {
     /** The caller holds the path's batches and journals the certificate. */
     void certify(Partition partition, List<Batch> path, Leaf leaf, Supplier<QuorumProof> certificate) {
         partition.chain.certify(path);
+        partition.hasFinishedSlots = true;
         partition.raiseLock(new Lock(leaf, certificate));
         certifiedBatches += path.size();
         if (partition.id == Catalog.GOVERNANCE_PARTITION) {
@@ -57,6 +58,7 @@ final class Settlement {
     void skipTo(Partition partition, LogStart start, CertifiedRange next) {
         context.outbox.record(new JournalRecord.Skipped(start));
         partition.chain.skipTo(start);
+        partition.hasFinishedSlots = true;
         adopt(partition, next.certificate(), next.batches());
         requests.reconsider(partition);
     }

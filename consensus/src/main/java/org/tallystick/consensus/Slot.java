@@ -24,6 +24,9 @@ final class Slot {
     @Nullable
     Partition partition;
 
+    /** The chain's {@link Chain#rewinds} when it backed this batch. While they agree, it still does. */
+    long backedAt = -1;
+
     boolean isRejected;
     boolean isPrepared;
     boolean isLocked;
