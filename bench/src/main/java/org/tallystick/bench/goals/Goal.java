@@ -137,9 +137,16 @@ record Goal(String name, String arguments, List<Side> rivals, Consumer<Findings>
 
     /** @param runs all of this goal's, on every side */
     List<Limit> missedBy(Line run, List<Line> runs) {
-        return limits.stream()
-                .filter(limit -> !limit.admits(run.get(limit.figure()), runs))
+        // A run at a lighter load than the target's shows nothing about it.
+        Stream<Limit> load = run.get("scale") < scale() ? Stream.of(atLeast("scale", scale())) : Stream.empty();
+        return Stream.concat(load, limits.stream().filter(limit -> !limit.admits(run.get(limit.figure()), runs)))
                 .toList();
+    }
+
+    private double scale() {
+        List<String> words = List.of(arguments.split(" "));
+        int option = words.indexOf("--scale");
+        return option >= 0 ? Double.parseDouble(words.get(option + 1)) : name.equals(RATE) ? 0 : 1;
     }
 
     String verdict(Line run, List<Line> runs) {

@@ -44,6 +44,16 @@ class GoalTest {
     }
 
     @Test
+    void aRunAtALighterLoadIsAMiss() {
+        Goal goal = Goal.named("all-clients");
+
+        assertThat(goal.verdict(run("all-clients ours scale=0.2 p99_ms=9 rss_mb=9"), List.of()))
+                .isEqualTo("MET");
+        assertThat(goal.verdict(run("all-clients ours scale=0.1 p99_ms=9 rss_mb=9"), List.of()))
+                .isEqualTo("MISSED scale at least 0.2");
+    }
+
+    @Test
     void theSearchClosesInOnTheHighestRateThatAlwaysHeld() {
         var runs = new ArrayList<Line>();
         var search = new RateSearch(Side.OURS, runs);
