@@ -7,6 +7,8 @@
   would have pinned everything written beside it.
 - **Twice** (today, see [storage.md](../docs/storage.md)): a bounded journal, sorted into history files every 256 MiB.
 
+Since then the store has become cheaper, and writes once where sorting does not pay or has to wait: see [a-cheaper-store.md](a-cheaper-store.md).
+
 ## Measured
 
 `tools/store-compare`, one run of each: the store alone, messages of 1 KiB spread evenly over 6,000 partitions, one append a millisecond.
