@@ -1,6 +1,7 @@
 package org.tallystick.bench.goals;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -83,14 +84,22 @@ final class Findings {
     }
 
     /**
-     * Whether a backlog grows: the worse of the last two quarters after the warm-up against the first. The third counts too,
-     * because a backlog drains faster once the load has ended, which flatters the last.
+     * The unacknowledged messages in the last quarter after the warm-up, over those in the second. Latencies would not do:
+     * a backlog drains quickly once the load has ended, so the last messages of a run that fell behind look the fastest.
      */
     void growth() {
+        var waiting = new double[seconds];
+        for (int second = 0; second < seconds; second++) {
+            waiting[second] = (second == 0 ? 0 : waiting[second - 1])
+                    + stream.path("seconds").path(second).path("offered").doubleValue()
+                    - stream.path("acknowledged_by_clock").path(second).doubleValue();
+        }
         int quarter = (seconds - warmup) / 4;
-        double later = Math.max(
-                latencies.p99Ms(seconds - 2 * quarter, seconds - quarter), latencies.p99Ms(seconds - quarter, seconds));
-        line.put("growth", later / latencies.p99Ms(warmup, warmup + quarter));
+        line.put(
+                "growth",
+                Arrays.stream(waiting, seconds - quarter, seconds).sum()
+                        / Arrays.stream(waiting, warmup + quarter, warmup + 2 * quarter)
+                                .sum());
     }
 
     void floor() {

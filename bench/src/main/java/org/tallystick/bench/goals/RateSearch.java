@@ -11,15 +11,19 @@ import java.util.stream.DoubleStream;
  */
 record RateSearch(Side side, List<Line> runs) {
     static final double P99_MS = 100;
-    /** Kafka may be as slow as it likes, so long as it falls no further behind than by this factor. */
-    private static final double TOLERATED_GROWTH = 1.5;
+    /** Kafka may be as slow as the workload's timeout allows, so long as it does not keep falling behind. */
+    private static final double KAFKA_P99_MS = 30_000;
+    /** A backlog that builds steadily from the start grows by about 1.8. */
+    private static final double TOLERATED_GROWTH = 1.25;
     /** Scales closer than this are within the noise, so the lower is repeated instead. */
     private static final double FINEST_STEP = 1.15;
 
     boolean held(Line run) {
         boolean isWhole = run.get("lost") + run.get("violations") + run.get("problems") == 0;
         return isWhole
-                && (side == Side.KAFKA_FSYNC ? run.get("growth") <= TOLERATED_GROWTH : run.get("p99_ms") < P99_MS);
+                && (side == Side.KAFKA_FSYNC
+                        ? run.get("growth") <= TOLERATED_GROWTH && run.get("p99_ms") <= KAFKA_P99_MS
+                        : run.get("p99_ms") < P99_MS);
     }
 
     private boolean isHeld(double scale) {

@@ -7,10 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.bench.folder.Json;
+import org.tallystick.bench.folder.Latencies;
 
 class GoalTest {
     private static final String WHOLE = " lost=0 violations=0 problems=0 leader_changes=0";
@@ -66,6 +72,31 @@ class GoalTest {
 
         runs.add(run("rate ours scale=%s rate=%s p99_ms=100".formatted(search.nextScale(), highest)));
         assertThat(search.highestRate()).isLessThan(highest);
+    }
+
+    @Test
+    void aBacklogThatOnlyTheEndOfTheLoadDrainsIsNotSustained() {
+        assertThat(growth(second -> second < 5 ? 0 : 100)).isEqualTo(1);
+        assertThat(growth(_ -> 90)).isGreaterThan(1.5);
+        assertThat(new RateSearch(Side.KAFKA_FSYNC, List.of()).held(run("rate kafka-fsync p99_ms=9000 growth=1.5")))
+                .isFalse();
+    }
+
+    /** Of a run that offers 100 messages in each of its 80 seconds. */
+    private static double growth(IntUnaryOperator acknowledgedInSecond) {
+        var period = Map.of("offered", 100, "delivery", Map.of("histogram", new Latencies().encodeFinite()));
+        var stream = Map.of(
+                "seconds",
+                Collections.nCopies(80, period),
+                "acknowledged_by_clock",
+                IntStream.range(0, 80).map(acknowledgedInSecond).toArray());
+        var line = new Line(Goal.RATE, Side.KAFKA_FSYNC);
+        new Findings(
+                        Json.MAPPER.valueToTree(
+                                Map.of("run", Map.of("warmup", 20, "seconds", 80), "streams", Map.of("s", stream))),
+                        line)
+                .growth();
+        return line.get("growth");
     }
 
     @Test

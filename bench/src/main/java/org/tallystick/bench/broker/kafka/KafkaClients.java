@@ -30,12 +30,14 @@ final class KafkaClients implements Clients {
 
     private final KafkaCluster cluster;
     private final Options options;
+    private final boolean syncs;
     /** By the runner's number. */
     private final List<TopicPartition> partitions = new ArrayList<>();
 
     private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
 
-    KafkaClients(KafkaCluster cluster, Options options) {
+    KafkaClients(KafkaCluster cluster, Options options, boolean syncs) {
+        this.syncs = syncs;
         this.cluster = cluster;
         this.options = options;
         options.topics().forEach(topic -> partitions.addAll(partitionsOf(topic)));
@@ -98,6 +100,7 @@ final class KafkaClients implements Clients {
                         cluster,
                         identity,
                         KafkaSettings.isWide(partitions.size()),
+                        syncs,
                         topic.partitions(),
                         partitionBytesPerSecond,
                         options.publisherBufferBytes()),

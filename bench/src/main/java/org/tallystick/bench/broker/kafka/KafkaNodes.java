@@ -58,7 +58,7 @@ final class KafkaNodes implements Nodes {
                 var command = new ArrayList<String>();
                 command.add(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString());
-                command.addAll(settings.jvmOptions());
+                command.addAll(settings.jvmOptions(members.size()));
                 command.addAll(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS"));
                 command.addAll(List.of(
                         "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));

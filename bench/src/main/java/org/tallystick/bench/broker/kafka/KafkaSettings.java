@@ -1,6 +1,7 @@
 package org.tallystick.bench.broker.kafka;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,9 @@ import org.tallystick.bench.workload.Workload;
 record KafkaSettings(Workload workload, boolean syncs) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
-    /** A 1 MiB value does not fit Kafka's default limits. */
-    private static final int MAX_BATCH_BYTES = 2 * MIB;
+    private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
+    /** Kafka's default limits would hold back the busiest producers, and refuse a value of 1 MiB. */
+    private static final int MAX_BATCH_BYTES = 8 * MIB;
 
     /** Thousands of partitions call for other settings than dozens do. */
     static boolean isWide(long partitions) {
@@ -33,15 +35,20 @@ record KafkaSettings(Workload workload, boolean syncs) {
                 .sum());
     }
 
-    List<String> jvmOptions() {
-        return List.of(
+    /** @param brokersHere how many share this machine */
+    List<String> jvmOptions(int brokersHere) {
+        var options = new ArrayList<>(List.of(
                 "-Xms4g",
                 "-Xmx4g",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseCompactObjectHeaders",
-                "-XX:-UsePerfData",
-                isWide() ? "-XX:+UseParallelGC" : "-XX:+UseG1GC");
+                "-XX:-UsePerfData"));
+        options.addAll(isWide() ? List.of("-XX:+UseParallelGC", "-Xmn2500m") : List.of("-XX:+UseG1GC"));
+        if (brokersHere > 1) {
+            options.add("-XX:ActiveProcessorCount=" + Math.max(2, 2 * Machine.cores() / (brokersHere + 1)));
+        }
+        return options;
     }
 
     Properties broker(KafkaCluster cluster, int member, Path data) {
@@ -64,7 +71,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("message.max.bytes", MAX_BATCH_BYTES);
         settings.put("replica.fetch.max.bytes", MAX_BATCH_BYTES);
         settings.put("log.index.size.max.bytes", MIB);
-        settings.put("num.replica.fetchers", isWide() ? (syncs ? 16 : 4) : 2);
+        settings.put("num.replica.fetchers", isWide() && syncs ? 8 : 2);
         settings.put("socket.listen.backlog.size", 4096);
         // Kafka deletes whole segments. With thousands of partitions, several segments each would exceed the open
         // files.
@@ -97,20 +104,22 @@ record KafkaSettings(Workload workload, boolean syncs) {
             KafkaCluster cluster,
             Clients.Identity who,
             boolean isWide,
+            boolean syncs,
             int partitions,
             double partitionBytesPerSecond,
             int bufferBytes) {
         Map<String, Object> settings = client(cluster, who);
         // A partition gets one batch in each round trip, so a batch must hold all that even a slow round trip brings.
-        int batchBytes = Math.clamp(Math.round(2 * partitionBytesPerSecond), 32 * KIB, MIB);
+        int batchBytes = Math.clamp(
+                Math.round((isWide && syncs ? 30 : 2) * partitionBytesPerSecond), 32 * KIB, MAX_BATCH_BYTES - KIB);
         settings.put("key.serializer", ByteArraySerializer.class);
         settings.put("value.serializer", ByteArraySerializer.class);
         settings.put("acks", "all");
         settings.put("enable.idempotence", true);
         // Over thousands of partitions it is requests that saturate the brokers, so fewer of them are faster.
-        settings.put("linger.ms", isWide ? 40 : 5);
+        settings.put("linger.ms", isWide ? 80 : 5);
         settings.put("max.in.flight.requests.per.connection", 1);
-        settings.put("max.request.size", MAX_BATCH_BYTES);
+        settings.put("max.request.size", 4 * MAX_BATCH_BYTES);
         settings.put("batch.size", batchBytes);
         // Kafka sets a whole batch aside for a single message, so there must be room for several per partition.
         settings.put("buffer.memory", Math.max(bufferBytes, 4L * partitions * batchBytes));
@@ -118,6 +127,9 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("max.block.ms", 0);
         settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
         settings.put("metadata.max.idle.ms", Integer.MAX_VALUE);
+        // By default it waits 30 s for a frozen leader before it looks for another. Only syncs can make an answer that
+        // slow.
+        settings.put("request.timeout.ms", isWide && syncs ? 60_000 : REQUEST_TIMEOUT_MILLIS);
         return overridden(settings, "TALLY_KAFKA_PRODUCER");
     }
 
@@ -127,8 +139,9 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("value.deserializer", ByteArrayDeserializer.class);
         settings.put("enable.auto.commit", false);
         settings.put("auto.offset.reset", "none");
+        settings.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
         settings.put("max.poll.records", 5_000);
-        settings.put("max.partition.fetch.bytes", 4 * MIB);
+        settings.put("max.partition.fetch.bytes", MAX_BATCH_BYTES);
         return overridden(settings, "TALLY_KAFKA_CONSUMER");
     }
 
@@ -150,8 +163,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         settings.put("client.id", who.name());
         settings.put("metric.reporters", "");
         settings.put("enable.metrics.push", false);
-        // By default a client waits 30 s for a frozen leader before it looks for another.
-        settings.put("request.timeout.ms", 10_000);
+
         return settings;
     }
 }

@@ -47,7 +47,7 @@ public final class KafkaTarget implements Target {
 
     @Override
     public Clients openClients(Path folder, Clients.Options options) throws IOException {
-        return new KafkaClients(KafkaCluster.read(folder), options);
+        return new KafkaClients(KafkaCluster.read(folder), options, syncs);
     }
 
     @Override
