@@ -35,7 +35,7 @@ The store alone (`StoreBenchmark`: 6,000 partitions, 1 KiB, an append every 3 ms
 
 ## Deleting a file stalls everybody
 
-The file system discards freed blocks at once, and the device serves one request at a time. Seven processes each synced 256 KiB every 3 ms, while seven more each wrote
+The file system discards freed blocks at once, and the device seems to serve one request at a time. Seven processes each synced 256 KiB every 3 ms, while seven more each wrote
 64 MiB files at 75 MB/s:
 
 | The files were | Written in pieces of | Sync p50 | p99 |
@@ -50,7 +50,7 @@ So a busy node writes over its expired files, and shortens in steps what it does
 
 ## The disk's speed does not last
 
-It takes 1.3 GB/s of new blocks, or 2.5 GB/s over old ones, but only for the first 10 to 25 GB. Then it takes 450 to 650 MB/s. Presumably the host's cache is full.
+It takes 2.5 GB/s over the same few blocks, and 1.3 GB/s of new ones. But after 10 to 25 GB of new ones, depending on the hour, it takes 450 to 650 MB/s in all. Presumably the host's cache is full.
 A script with no broker in it shows this:
 
 | Seven writers, synced | Offered | Result |
