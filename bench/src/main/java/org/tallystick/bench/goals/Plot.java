@@ -102,10 +102,14 @@ final class Plot {
 
     private static List<Double> decades(List<double[]> values) {
         var range = plottable(values).summaryStatistics();
-        var levels = new ArrayList<>(List.of(Math.pow(10, Math.floor(Math.log10(range.getMin())))));
-        do {
-            levels.add(10 * levels.getLast());
-        } while (levels.getLast() < range.getMax());
+        double first = Math.pow(10, Math.floor(Math.log10(range.getMin())));
+        List<Integer> multiples = range.getMax() / first > 1000 ? List.of(10) : List.of(2, 5, 10);
+        var levels = new ArrayList<>(List.of(first));
+        for (double decade = first; levels.size() == 1 || decade < range.getMax(); decade *= 10) {
+            for (int multiple : multiples) {
+                levels.add(multiple * decade);
+            }
+        }
         return levels;
     }
 

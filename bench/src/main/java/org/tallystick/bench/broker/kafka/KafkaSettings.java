@@ -45,7 +45,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData"));
         options.addAll(isWide() ? List.of("-XX:+UseParallelGC", "-Xmn2500m") : List.of("-XX:+UseG1GC"));
-        if (brokersHere > 1) {
+        if (isWide() && brokersHere > 1) {
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, 2 * Machine.cores() / (brokersHere + 1)));
         }
         return options;
