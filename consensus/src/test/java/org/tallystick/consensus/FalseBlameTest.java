@@ -75,7 +75,7 @@ class FalseBlameTest {
             return true;
         };
 
-        for (int round = 0; round < 15; round++) {
+        for (long round = 0; round < 15; round++) {
             for (int partition = 1; partition <= MEMBERS; partition++) {
                 home.submit(group.slices(HOME, partition, IntStream.of(0), round, new byte[1]));
             }

@@ -13,10 +13,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.tallystick.storage.device.Disk;
 
 /** A disk that is as unkind in a power cut as {@link Disk} allows. */
 final class MemoryDisk implements Disk {
+    private static final Pattern SEALED = Pattern.compile("(history|state)-[0-9]+");
+
     private final Power power;
     private Map<String, File> files = new TreeMap<>();
     private Map<String, File> syncedFiles = new TreeMap<>();
@@ -108,6 +111,11 @@ final class MemoryDisk implements Disk {
         int from = (int) position;
         assertThat(from % SECTOR_BYTES + bytes.remaining() % SECTOR_BYTES).isZero();
         assertThat(from).isLessThanOrEqualTo(file.bytes.length);
+        syncedFiles.forEach((synced, same) -> {
+            if (same.equals(file) && SEALED.matcher(synced).matches()) {
+                throw new AssertionError("A crash could leave new contents under the name " + synced);
+            }
+        });
         int to = from + (isFull ? bytes.remaining() / 2 : bytes.remaining());
         file.bytes = Arrays.copyOf(file.bytes, Math.max(file.bytes.length, to));
         bytes.get(file.bytes, from, to - from);
@@ -136,6 +144,9 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void rename(String from, String to) {
+        assertThat(files.keySet().stream().filter(name -> name.startsWith(to + ".")))
+                .as("the segments that %s points into are named durably", to)
+                .allMatch(syncedFiles::containsKey);
         changeNames(names -> {
             File file = names.remove(from);
             if (file != null) {

@@ -68,10 +68,6 @@ public final class Verifier {
     }
 
     private static void checkContinues(ChainHead from, CertifiedRange range) throws InvalidProofException {
-        checkJoins(from, range);
-    }
-
-    private static void checkJoins(ChainHead from, CertifiedRange range) throws InvalidProofException {
         check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
     }
 
