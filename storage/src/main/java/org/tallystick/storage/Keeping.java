@@ -9,16 +9,17 @@ import org.tallystick.ledger.log.Limits;
  * @param batchBytes blocks whose batches are this large on average gain nothing from being sorted
  * @param diskBytesPerSecond what the disk can keep up for this node. Smaller batches are sorted only within that
  * @param percent how much of a checkpoint's journal the blocks that stay, all of one retention, must make up
+ * @param tightPercent the same while the disk has no time to sort
  */
-public record Keeping(int batchBytes, long diskBytesPerSecond, int percent) {
+public record Keeping(int batchBytes, long diskBytesPerSecond, int percent, int tightPercent) {
     public static final int DEFAULT_DISK_MIB_PER_SECOND = 1000;
     public static final Keeping DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
-    public static final Keeping NEVER = new Keeping(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101);
+    public static final Keeping NEVER = new Keeping(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101, 101);
 
     /** For tests and simulations: some checkpoints keep their segments, and some of those are sorted later. */
-    public static final Keeping OFTEN = new Keeping(2 * Limits.KIB, 8 * Limits.KIB, 15);
+    public static final Keeping OFTEN = new Keeping(2 * Limits.KIB, 8 * Limits.KIB, 15, 15);
 
     public static Keeping onDisk(int mibPerSecond) {
-        return new Keeping(64 * Limits.KIB, (long) mibPerSecond * Limits.MIB, 70);
+        return new Keeping(64 * Limits.KIB, (long) mibPerSecond * Limits.MIB, 70, 50);
     }
 }

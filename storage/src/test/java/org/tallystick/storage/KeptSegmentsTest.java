@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -56,7 +57,7 @@ class KeptSegmentsTest {
 
             slow.power.cutAfter(step);
             try {
-                passSeconds(slow, store, 20);
+                passSeconds(slow, store, 60);
             } catch (Power.Cut cut) {
                 crashes++;
             }
@@ -71,6 +72,27 @@ class KeptSegmentsTest {
                     .hasSize(250);
         }
         assertThat(crashes).isGreaterThan(8);
+    }
+
+    @Test
+    void aBatchThatWasUnderWayAtOneCheckpointStaysInPlaceAtTheNext() {
+        List<List<JournalRecord>> whole = script(new Traffic(), 60, LARGE_BYTES, 1000);
+        var script = new ArrayList<List<JournalRecord>>();
+        var certificates = List.<JournalRecord>of();
+        for (List<JournalRecord> records : whole) {
+            script.add(Stream.concat(certificates.stream(), Stream.of(records.getFirst()))
+                    .toList());
+            certificates = records.subList(1, records.size());
+        }
+
+        Store store = machine.run(script);
+
+        for (int height = 1; height <= 15; height++) {
+            assertThat(store.locate(7, height).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
+            assertThat(store.locate(8, height).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
+        }
+        machine.losePower();
+        Model.of(script).assertHistory(machine.start(), machine.random);
     }
 
     @Test

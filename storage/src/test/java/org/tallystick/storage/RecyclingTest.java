@@ -25,7 +25,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 /** Readers on real files, while those files are linked, mapped, written past the page cache, expired and written over. */
 class RecyclingTest {
     private static final StoreOptions OPTIONS = new StoreOptions(
-            4096, 512 * Limits.KIB, 0, 2 * Limits.MIB, new Keeping(16 * Limits.KIB, 1000L * Limits.MIB, 70));
+            4096, 512 * Limits.KIB, 0, 2 * Limits.MIB, new Keeping(16 * Limits.KIB, 1000L * Limits.MIB, 70, 70));
     private static final int PARTITIONS = 4;
     private static final int SECONDS_PER_PHASE = 50;
 

@@ -15,8 +15,8 @@ final class DiskBudget {
 
     synchronized void onTime(long millis, long latestBytesPerSecond, boolean hasRoom) {
         // It falls slowly, so that a stall of the disk does not pass for a calm.
-        journalBytesPerSecond +=
-                (latestBytesPerSecond - journalBytesPerSecond) / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 8);
+        journalBytesPerSecond += (latestBytesPerSecond - journalBytesPerSecond)
+                / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 32);
         long earned = Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
         savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + earned);
     }

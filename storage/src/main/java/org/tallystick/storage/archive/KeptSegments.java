@@ -33,6 +33,7 @@ final class KeptSegments {
 
     /** Those of the arrivals that are to stay where they are, if any. */
     static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping, boolean isDiskTight) {
+        int percent = isDiskTight ? keeping.tightPercent() : keeping.percent();
         long leastBytes = isDiskTight ? 0 : keeping.batchBytes();
         var byClass = new TreeMap<Integer, List<Arrival>>();
         for (Arrival arrival : arrivals) {
@@ -45,8 +46,7 @@ final class KeptSegments {
         }
         return byClass.values().stream()
                 .filter(together ->
-                        together.stream().mapToLong(Arrival::batchBytes).sum() * 100
-                                >= span.bytes() * keeping.percent())
+                        together.stream().mapToLong(Arrival::batchBytes).sum() * 100 >= span.bytes() * percent)
                 .findFirst()
                 .orElse(List.of());
     }

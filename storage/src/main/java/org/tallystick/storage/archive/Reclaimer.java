@@ -90,7 +90,9 @@ final class Reclaimer {
         List<Inventory.Item> needed = neededOf(file, trimmed);
         if (!needed.isEmpty()) {
             long now = trimmed.newestMillis();
-            if (isTrimming && file.lifetime().isExpiringAt(now)) {
+            boolean isWhole = needed.size() == file.items().size();
+            if ((isTrimming && file.lifetime().isExpiringAt(now))
+                    || (isWhole && file.keptBytes() > 0 && archive.isDiskTight())) {
                 hasPutOff = true;
                 return false;
             }
@@ -99,9 +101,7 @@ final class Reclaimer {
                             key.file(), needed, file.bytes() / worthMovingAt, trimmed)
                     .orElse(null);
             if (suffixes == null
-                    || (suffixes.isEmpty()
-                            && file.keptBytes() == 0
-                            && needed.size() == file.items().size())
+                    || (suffixes.isEmpty() && file.keptBytes() == 0 && isWhole)
                     || !move(key.file(), needed, suffixes, file.lifetime())) {
                 return false;
             }

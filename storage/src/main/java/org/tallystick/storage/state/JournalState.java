@@ -29,6 +29,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.Segments;
 
 /** The sum of the frames applied so far. Callers hold {@link Memory}'s lock, except to read the volatile fields and a log's trim point. */
 final class JournalState {
@@ -190,8 +191,9 @@ final class JournalState {
         var images = new ArrayList<PartitionImage>(partitions.size());
         var blocks = new ArrayList<GrowingBlock>();
         var scratch = new ByteWriter();
+        long keptFrom = Segments.position(Segments.segmentOf(lastFrame.position()), 0);
         for (PartitionState partition : inOrder()) {
-            images.add(partition.takeImage(blocks, scratch));
+            images.add(partition.takeImage(blocks, keptFrom, scratch));
             for (GrowingBlock block : blocks) {
                 toArchive.accept(block, catalog.retentionOf(partition.id));
             }

@@ -153,9 +153,10 @@ final class PartitionState {
         }
     }
 
-    PartitionImage takeImage(List<GrowingBlock> toArchive, ByteWriter scratch) {
+    /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved */
+    PartitionImage takeImage(List<GrowingBlock> toArchive, long keptFrom, ByteWriter scratch) {
         for (HeldBatch link = newest; link != null; link = link.older) {
-            link.position = HeldBatch.NOWHERE;
+            link.position = link.position < keptFrom ? HeldBatch.NOWHERE : link.position;
         }
         return new PartitionImage(
                 view, askedView, prepared, committed, lock, heldBatches(), log.takeImage(toArchive, scratch));
