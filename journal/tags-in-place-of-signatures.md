@@ -69,3 +69,15 @@ fault, one run. Nothing failed, and the checker found no violation. Before the f
   signature check for each request, on the lane from an honest leader, and only admission at the home bounds that. A lying
   home has no such bound. Followers could report the cost to the leader, but f + 1 reports are needed to believe it, and
   an app can spare all but f.
+
+## Found in review
+
+Reading the code as an attacker found three ways to get an honest leader blamed that no seed had. `FalseBlameTest` has each.
+
+- The inspector takes one proof of malice an hour for each member, and the replica ignored Doubts from a peer whose messages it had
+  rejected. So a liar could spend the proof itself, and its app's bad slice stayed queued: an honest message behind it took 1.5 s and
+  a change of leader. The replica now acts on proof whoever brings it.
+- The replica refused a suspect's unchecked slices for a minute, and the inspector suspected for an hour. A slice parked for longer,
+  such as one for a topic yet to be created, got through with the same effect. There is now one record of suspicion, the inspector's.
+- A slice that waited at its home for its own predecessor was timed against the leader. With eight such publishers an honest home
+  accused an honest leader of being slow, which two liars could have made a shunning. Only the slice that was logged is timed now.
