@@ -14,7 +14,7 @@ class BacklogPaceTest {
         long bytes = 0;
         for (int tick = 0; tick < 1024; tick++) {
             nowNanos += 1_000_000_000 / 1024;
-            pace.onLive(liveBatchesPerTick, liveBatchesPerTick * Limits.KIB);
+            pace.onLive(liveBatchesPerTick, (long) liveBatchesPerTick * Limits.KIB);
             if (pace.mayRead(nowNanos)) {
                 pace.onRead(512 * Limits.KIB);
                 bytes += 512 * Limits.KIB;
