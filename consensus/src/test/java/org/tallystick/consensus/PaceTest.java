@@ -1,0 +1,39 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private final Pace pace = new Pace(3_000);
+    private long now;
+
+    @Test
+    void itLengthensWhileTurnsBeginLateAndThenRecovers() {
+        takeTurns(500, 100);
+        assertThat(pace.micros()).isEqualTo(3_000);
+
+        takeTurns(500, 400);
+        assertThat(pace.micros()).isEqualTo(6_000);
+
+        takeTurns(500, 50_000);
+        assertThat(pace.micros()).isEqualTo(9_000);
+
+        takeTurns(500, 0);
+        assertThat(pace.micros()).isEqualTo(3_000);
+    }
+
+    @Test
+    void oneLongPauseDoesNotLengthenIt() {
+        takeTurns(1, 2_000_000);
+        assertThat(pace.micros()).isEqualTo(3_000);
+    }
+
+    private void takeTurns(int count, long lateMicros) {
+        for (int i = 0; i < count; i++) {
+            pace.onTurnEnded(now + 1_000);
+            now += 1_000 + lateMicros;
+            pace.onTurnBegun(now);
+        }
+    }
+}
