@@ -29,4 +29,4 @@ than a caller waits, so no new connection succeeded at all. One good run also ma
 
 **What is left.** This is graceful degradation, not admission control. In the last run there were still 21,311 leader changes, a node
 reached 5.3 GB, and about 11,000 sockets were waiting to connect. A node should refuse work by its delay, before it decodes it, and tell
-its clients that moving will not help.
+its clients that moving will not help. [holding-overload-at-the-door.md](holding-overload-at-the-door.md) is what came of that.

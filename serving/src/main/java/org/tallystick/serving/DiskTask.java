@@ -3,6 +3,6 @@ package org.tallystick.serving;
 /** Work that may wait for the disk. */
 @FunctionalInterface
 public interface DiskTask {
-    /** Returns the bytes to charge it with, for a host that paces subscribers. */
+    /** Returns how many bytes it read for subscribers, for a host that paces them. */
     int run();
 }

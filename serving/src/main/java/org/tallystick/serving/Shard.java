@@ -23,7 +23,6 @@ public final class Shard {
 
     static final int MAX_PROMPT_READS = 16;
     static final int MAX_BACKLOG_READS = 4;
-    static final int STRAINED_READ_WEIGHT = 2;
     private static final int RECENT_BYTES_PER_NODE = 64 * Limits.MIB;
 
     final Inspector inspector;
@@ -42,7 +41,6 @@ public final class Shard {
     final Door[] doors;
 
     final TrafficMix mix = new TrafficMix();
-    final UsualDelay usualDelay;
     final WritePace writePace;
     Heights heights;
     /** As of the last {@link #readClock}. */
@@ -78,11 +76,10 @@ public final class Shard {
         this.doorSizes = host.doorSizes();
         var main = new Door(this, shardCount, null);
         Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
-        this.usualDelay = main.usualDelay;
-        this.writePace = new WritePace(this, usualDelay);
+        this.writePace = new WritePace(this, main.usualDelay);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
-        this.backlogReads = new DiskReads(this, this::readBacklog, MAX_BACKLOG_READS);
+        this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
     }
 
     /** Starts serving a connection on which {@code app} has proven its key and credential. */
@@ -118,12 +115,6 @@ public final class Shard {
         }
         writePace.writeWhatIsDue();
         settle();
-    }
-
-    /** While live traffic suffers, the host is told that reads are larger than they are, so that it slows them down. */
-    private void readBacklog(DiskTask task) {
-        int weight = usualDelay.isStrained(nowMicros) ? STRAINED_READ_WEIGHT : 1;
-        host.readBacklog(() -> weight * task.run());
     }
 
     void readClock() {

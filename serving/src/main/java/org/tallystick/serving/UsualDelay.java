@@ -39,11 +39,6 @@ final class UsualDelay {
         return nowMicros - endedAtMicros > 4 * INTERVAL_MICROS ? 0 : Math.max(0, latestMicros - micros());
     }
 
-    /** Whether slices take noticeably longer than usual. */
-    boolean isStrained(long nowMicros) {
-        return excessMicros(nowMicros) > micros() / 2;
-    }
-
     private long lowest() {
         return Math.min(lowestMicros, lowestBeforeMicros);
     }

@@ -1,8 +1,8 @@
 /**
- * The node's side of docs/client-protocol.md. It has no thread, clock or socket, so the simulator runs it too.
+ * The node's side of docs/client-protocol.md. Its host provides threads, clock and sockets, so the simulator runs it too.
  *
  * <p>{@link org.tallystick.serving.Serving} lives on the replica's thread and only collects what the replica announces.
- * Each {@link org.tallystick.serving.Shard} owns some connections, on a thread of its own, and does the rest. Whatever
- * may wait for the disk goes to the host's readers.
+ * Each {@link org.tallystick.serving.Shard} owns some connections, on a thread of its own, and does the rest. Slices go
+ * in through its {@code Door}, and deliveries out at its {@code WritePace}. Whatever may wait for the disk goes to the host's readers.
  */
 package org.tallystick.serving;
