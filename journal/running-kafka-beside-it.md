@@ -66,3 +66,6 @@ These runs had batches of 2 s, and a timeout of 30 s unless noted.
 
 The first test of "sustained" compared the p99 late in a run with that early in it, and passed 8,000 a second, because the last messages of a run
 that has fallen behind look the fastest. It now compares how many messages are waiting. The same shape showed that batches of 2 s are too small here.
+
+With batches of 30 s and 8 fetchers, 4,000 a second gave a p50 of 9.8 s and a p99 of 19 s, on a machine that had other work. The waiting messages
+grew by 1.30, against the 1.25 that counts as sustained, so its limit is about there. That run was the first with batches of up to 8 MiB.
