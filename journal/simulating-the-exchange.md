@@ -89,6 +89,10 @@ bug. The seeds are those of commit 264d650, where all 24 took 255 s on ten threa
 `tags-in-a-checked-topic` (seed 367, `SIGNED_WHERE_PROMISED`) and `doubt-taken-on-trust` (seed 2, `NO_APP_IS_FRAMED`) came
 later, with [tags in place of signatures](tags-in-place-of-signatures.md).
 
+After the hot paths were rewritten for speed, all were run again, with three new ones: `kept-segment-written-over` (seed 1),
+`shared-segment-made-a-spare` (33) and `tip-not-rewound` (3). All 29 were caught. New lies have changed every seed's story, so two
+now take far longer: `short-new-lock` (1,705) and `log-start-unchecked` (2,981). The rest fall within the first 500.
+
 Two needed more work. `log-start-unchecked` got through 3,000 seeds until the checks looked at the sequence numbers that a
 member stores when it jumps. The chance for that lie is rare: it was told 75 times in 10,000 seeds. Another bug, in
 which a home node did not show a late slice to the other members, was not caught in the 227 seeds tried, and is not on the list.
