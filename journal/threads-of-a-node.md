@@ -52,3 +52,8 @@ One node went from kill -9 to current in 2.5 s, and all seven in 2.8 s.
 
 So a settled node meets the 5% goal, but the second window does not. Each partition's one checkpoint falls due a minute
 after its message, which is the likely cause; that window was not profiled.
+
+## Later
+
+Relays no longer need signature checks, so they share the threads that receive proposals
+([cost-of-a-frame.md](cost-of-a-frame.md)). The collectors are compared in [choosing-a-collector.md](choosing-a-collector.md).

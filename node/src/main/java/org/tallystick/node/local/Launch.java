@@ -20,7 +20,7 @@ import org.tallystick.node.NodeMain;
  */
 public record Launch(String mainClass, String classpath, List<String> jvmOptions, List<String> arguments) {
     /** The default options start with more heap than a small machine can give each of its nodes. */
-    private static final int ROOMY_HEAP_MIB = 1536;
+    private static final int ROOMY_HEAP_MIB = 2048;
 
     public Launch {
         jvmOptions = List.copyOf(jvmOptions);

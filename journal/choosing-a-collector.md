@@ -1,0 +1,54 @@
+# Choosing a collector, and its sizes
+
+**Problem.** A pause at a message's home, its leader or its subscriber's node goes straight into its delay, so pauses that take
+3% of each node's time reach about a tenth of all messages. With G1 left to size itself, collection was 2.3 of 14 broker cores
+at 25,000 messages a second, and a node held 3.5 GB. A fresh page is dear in this virtual machine: touching 1 GiB took 0.7 s of
+CPU in small pages, and 3 s in huge ones.
+
+## Collectors
+
+`peak.yaml` cut to 42 s, `--scale 0.14`, all clients, `--share-verification`, on a quiet 32-core machine, in this order, at
+2521dec. The clients always ran G1. To repeat one, put its options in `TALLY_NODE_JAVA_OPTS`.
+
+| Nodes | p50 | p99 | A typical second's p99 | Broker CPU | Largest node | Late pauses |
+|---|---|---|---|---|---|---|
+| G1, 768 MB young | 39 ms | 659 ms | 80 ms | 360 s | 1.76 GB | 28 to 101 ms |
+| Generational Shenandoah, soft limit 1,200 MB | 45 ms | 93 ms | 70 ms | 416 s | 2.05 GB | under 4 ms |
+| ZGC, soft limit 1,400 MB | 37 ms | 90 ms | 50 ms | 400 s | 1.97 GB | under 1 ms |
+| Parallel, 900 MB young | 32 ms | 109 ms | 55 ms | 364 s | 1.54 GB | 18 to 29 ms |
+| G1, 768 MB young (shipped) | 34 ms | 59 ms | 55 ms | 366 s | 1.66 GB | 14 to 29 ms |
+
+In the first, third and fourth runs delay climbed in the last seconds, which sets their p99. The disk is the likely cause, so the
+typical second is the fairer figure. The first run was also the first on a fresh machine.
+
+At `--scale 0.2`, 15 to 22 s after the start, p50 was about 50 ms with G1, 80 ms with ZGC and 400 ms with Shenandoah: the machine
+has no CPU to spare for their barriers. All three runs broke down at about 30 s. Under that backlog G1 paused for 200 to 560 ms,
+as what waits is copied into fresh pages, and nodes grew to 3 GB. That is not solved.
+
+**G1 stays.** ZGC's shorter tail is paid for with 10% more CPU, which near the limit costs more delay than the pauses do. It is the
+better choice for a node with cores to spare. Parallel is no cheaper, and must sooner or later stop for a full collection.
+
+## Sizes and compiling
+
+These come from runs on a busy machine in which each of the seven nodes had other options, so that all saw the same traffic.
+
+| Against G1 with a fixed 480 MB young space | Result |
+|---|---|
+| Young space sized by a 10 ms goal | 211 pauses for 31, 4.6 s paused for 1.3 s |
+| 800 MB young | Pauses as long (36 ms for 33), but 14 for 24. **Kept,** at 768 MB. |
+| Promoting at once | Pauses as long in one run and a quarter shorter in the next. The old space fills much sooner. |
+| 16 collector threads for 8 | Pauses as long in one run and a quarter shorter in the next |
+| The JVM's usual inlining | Twice the compiling (27 to 30 s for 15); 5% less CPU in one run and none in the next |
+
+With 768 MB young, a node without huge pages used 1.98 cores, and those with them 1.72 to 1.88. Touching the heap at the start
+took the collector's CPU from about 3 s to 2, but would put an idle node above 1 GiB.
+
+With the shipped options, `tools/idle` shows 382 to 441 MiB and 2.1 to 2.4% of a core after two minutes. A node that has been busy
+keeps its memory.
+
+*Wrong guess:* that a smaller young space gives short pauses. Some 30 MB survive each collection whatever its size. A live node's
+2.2 million objects suggest why: most are the heads, hashes, marks and proofs that each of 6,000 partitions and each publisher
+keeps, and that each new batch replaces. Keeping those in arrays that are written over would shorten the pauses; no option does.
+
+An ahead-of-time cache was not built. It needs a training run for each class path, and delay was no worse in the first seconds
+at full load than later.
