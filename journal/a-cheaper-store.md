@@ -76,13 +76,27 @@ The store cannot find the limit by watching its syncs, because this disk shows n
 The sorted gain is from asking the kernel for a range's blocks all at once. The unsorted figures are flattered, because the readers went through a sixth of the store
 and so met pages that a neighbour had brought in.
 
-`firehose.yaml` at scale 0.4 needs 1,000 MB/s even when written once. Its p99 was 28 to 48 ms in the seconds sampled, except for 15 s in which the disk tired, and so 8.1 s in all. Written twice it was 26 s.
+Whole exchanges, `peak.yaml` at scale 0.2 and client scale 0.02, with other changes landing in between:
+
+| | Length | Disk | Delivery p99 | |
+|---|---|---|---|---|
+| Written twice | 50 s | 1,030 MB/s | 6.3 s | The disk tired at 39 s. |
+| Once at most checkpoints | 65 s | 550 to 1,190 MB/s | 15.6 s | It tired at 45 s, and 12,045 messages failed. |
+| Once (shipped) | 65 s | about 570 MB/s | 2.3 s | 43 to 68 ms in the seconds sampled up to 45 s. It faltered between 48 and 57 s, and recovered. |
+
+In the last run the store took 5.9 µs a batch, and the largest node 1.9 GB. **So this load is still at the edge of what this disk keeps up.** A message takes 1.6 KB of each journal.
+The next bytes to save are the three further copies of its leaf, about 160, and its publisher's name and keys, about 85.
+
+`firehose.yaml` at scale 0.4 needs 1,000 MB/s even when written once. Its p99 was 28 to 48 ms in the seconds sampled, except for 15 s in which the disk tired, and so 8.1 s in all. Mostly written twice, it was 26 s.
+Both runs were made before `diskMibPerSecond`, under a rule that went by the batches' size.
 
 ## Wrong guesses
 
 - That the firehose has large batches. Its bursts are spread over 64 partitions, so the first rule, by size and by the batches' own times, seldom applied.
 - That only blocks count as a file's size. A kept segment pins all that lies in it, and the simulator found nodes that never freed it.
 - That the node asks about space once a second. It asks twice, so the first run saw half the rate and went on sorting.
+- That a batch still under way at a checkpoint could forget its place in the journal. Its whole block then had to be copied, and that was enough to tip
+  some checkpoints back to sorting.
 - That the real-process test of the scrub damaged a history file. It only ever reached the journal. It now stops the node cleanly half way, and damages both.
 
 ## Disk use at a short retention: unchanged
