@@ -41,6 +41,7 @@ large range is handed over before the next is checked. On 6 GB in 1,800 partitio
 | Two threads, three runs | 787, 828, 802 | 1,446 | 54 to 57% | 31 to 32 s | 477 MB |
 
 The machine was busier during the first row, and the node's reads improved between the two, so compare the shares. The socket thread is now the ceiling, at 1.0 µs.
+`./tally bench backlog --gb 8` then gave 791 MB/s warm against 1,227 for SHA-256 (64%), and 663 MB/s cold against 786 for the disk, in 461 MB of memory.
 
 **Stripes, against real nodes.** One partition of 586 MB on seven nodes of one machine. Each warm figure is the range of three reads.
 

@@ -15,11 +15,13 @@ sockets, the codec and the generator were improved at the same time, so only the
 | Garbage collection | 39 | 12 | 7 |
 | Everything, with sockets, TLS and the generator | 360 | 126 | 159 |
 
-The run at 50,000 was overloaded, so more shared each read and each signature. The one at 40,000 used ZGC. The aim was 90. What is left is
+The run at 50,000 was overloaded, so more shared each read and each signature. The one at 40,000 used ZGC. Later runs gave 144 at 50,000, and
+175 and 215 at 30,000, where less is shared. The aim was 90. What is left is
 46 µs of system calls and TLS, one signature, and cache misses spread thin: each client is cold when its message comes.
 
 A message also allocates about 39 KB in the load processes, by estimate mostly copies of the payload and of the votes. That was left, and the load processes
-were given a larger young space instead: with 680 MB they paused for 8 to 27 ms every two seconds at 25,000 msg/s.
+were given a larger young space instead: with 680 MB they paused for 8 to 27 ms every two seconds at 25,000 msg/s. With 3 GB, at 30,000, they
+paused every eight seconds: for 34 to 107 ms at first, much of it in page faults, and for 12 to 37 ms once the heap was touched in advance.
 
 ## A vote is checked once
 

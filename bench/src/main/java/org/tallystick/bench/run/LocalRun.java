@@ -168,10 +168,13 @@ final class LocalRun {
         long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         // A client starts under load and minds pauses just as a node does.
         options.addAll(Launch.defaultJvmOptions());
-        // Each pause holds up thousands of clients at once, as it never would in life. A large young space makes them
-        // rare.
+        // A pause holds up thousands of clients at once, so a large young space is to make pauses rare.
         long youngMb = Math.min(3072, heapMb / 4);
         options.addAll(List.of("-Xms" + 3 * youngMb / 2 + "m", "-Xmn" + youngMb + "m", "-Xmx" + heapMb + "m"));
+        if (arguments[0].equals("load")) {
+            // Otherwise half of each pause goes into the faults of fresh pages.
+            options.add("-XX:+AlwaysPreTouch");
+        }
         options.addAll(Machine.optionsForShareOf(cores));
         options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
