@@ -59,8 +59,7 @@ Catch-up could hurt live traffic in three ways, and each has its own answer.
   the live byte rate (`BacklogPace`). A fixed rate was rejected on paper: four copies of the peak's 250 MB/s, spread over
   seven nodes, grow by 143 MB/s at each, so a gentle fixed rate never reaches the head. The formula has the same flaw if
   subscribers who are all behind together want more than twice the node's live rate, plus the base; the base is a setting.
-  **These constants are not measured.** One attempt to compare paced with unpaced was void: other work kept the machine
-  at a load of about 100, and the exchange was overloaded before any subscriber returned.
+  [the-cost-of-a-delivery.md](the-cost-of-a-delivery.md) compares it with no pace and a slower one.
 - **Memory.** Nothing is read for a client whose link is full. Stored ranges are passed on as bytes, undecoded.
 
 Two mistakes were found by others' tests and review. The first bound on unread bytes counted only what was sent to a link
