@@ -115,9 +115,8 @@ final class MemoryGroup {
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
-                host.replica.onSubmission(host.inspector
-                        .inspect(new Submission(slice, Admission.of(credential, tagKeys, slice)), false)
-                        .orElseThrow());
+                host.replica.onSubmission(
+                        host.inspect(new Submission(slice, Admission.of(credential, tagKeys, slice))));
             }
         });
     }
@@ -236,7 +235,7 @@ final class MemoryGroup {
         }
 
         Authentic inspect(Submission slice) {
-            return inspector.inspect(slice, false).orElseThrow();
+            return (Authentic) inspector.inspect(slice, false);
         }
 
         /** Signs a statement that the replica never made, and sends it to its peers. */

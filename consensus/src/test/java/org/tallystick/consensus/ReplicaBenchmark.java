@@ -136,7 +136,7 @@ final class ReplicaBenchmark {
         }
 
         void submit(Submission submission) {
-            Authentic slice = inspector.inspect(submission, false).orElseThrow();
+            Authentic slice = (Authentic) inspector.inspect(submission, false);
             inputs.add(() -> replica.onSubmission(slice));
         }
 

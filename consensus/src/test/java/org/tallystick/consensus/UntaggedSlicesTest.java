@@ -1,11 +1,10 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.inspect.Verdict;
 import org.tallystick.ledger.log.Submission;
 
 class UntaggedSlicesTest {
@@ -17,8 +16,9 @@ class UntaggedSlicesTest {
         Submission tagged = sliceOf(1);
         Submission untagged = withoutTags(tagged);
 
-        assertThatThrownBy(() -> IntStream.range(0, 2_000).forEach(_ -> home.inspect(untagged)))
-                .isInstanceOf(NoSuchElementException.class);
+        assertThat(IntStream.range(0, 2_000).mapToObj(_ -> group.inspectorOf(0).inspect(untagged, false)))
+                .contains(Verdict.Declined.UNCHECKED)
+                .doesNotContain(Verdict.Declined.NOT_AUTHENTIC);
 
         assertThat(home.inspect(tagged).isSigned()).isFalse();
         assertThat(home.inspect(withoutTags(sliceOf(2))).isSigned()).isTrue();

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
@@ -65,7 +66,7 @@ final class ClientMessageSubject implements Subject {
     private void inspect(ToNode request) {
         if (request instanceof ToNode.Publish publish) {
             publish.submissions().stream()
-                    .filter(submission -> inspector.inspect(submission, false).isPresent())
+                    .filter(submission -> inspector.inspect(submission, false) instanceof Authentic)
                     .forEach(submission -> Subject.require(
                             truth.chronicle.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
         }

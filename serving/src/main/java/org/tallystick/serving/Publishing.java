@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.Verdict;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -69,16 +70,13 @@ final class Publishing {
             publishers.add(publisher);
             shard.acknowledgements.add(publisher, session);
         }
-        Authentic slice = shard.inspector
-                .inspect(
-                        submission,
-                        shard.heights.checksSignatures(submission.header().partition()))
-                .orElse(null);
-        if (slice == null) {
-            forgeries++;
-            return Refusal.NOT_AUTHENTIC;
+        Verdict verdict = shard.inspector.inspect(
+                submission, shard.heights.checksSignatures(submission.header().partition()));
+        if (verdict instanceof Authentic slice) {
+            return intake.offer(slice) ? null : Refusal.BUSY;
         }
-        return intake.offer(slice) ? null : Refusal.BUSY;
+        forgeries++;
+        return verdict == Verdict.Declined.UNCHECKED ? Refusal.BUSY : Refusal.NOT_AUTHENTIC;
     }
 
     /**

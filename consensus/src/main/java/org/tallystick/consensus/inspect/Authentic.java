@@ -6,7 +6,7 @@ import org.tallystick.ledger.log.Submission;
  * A slice that this node knows to come from its publisher. Only the {@link Inspector} makes one. It belongs to one thread
  * at a time.
  */
-public final class Authentic {
+public final class Authentic implements Verdict {
     private final Publishers checker;
     private final Submission submission;
     private boolean isSigned;

@@ -4,7 +4,6 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -60,9 +59,9 @@ public final class Inspector {
         this.publishers = new Publishers(seat, apps, clockMicros);
     }
 
-    /** Checks a local client's slice. Empty means {@link Refusal#NOT_AUTHENTIC}. */
-    public Optional<Authentic> inspect(Submission submission, boolean topicChecksSignatures) {
-        return Optional.ofNullable(publishers.fromClient(submission, topicChecksSignatures));
+    /** Checks a local client's slice. */
+    public Verdict inspect(Submission submission, boolean topicChecksSignatures) {
+        return publishers.fromClient(submission, topicChecksSignatures);
     }
 
     /** Checks a message from {@code sender}, whom the link has authenticated. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.KnownApps.App;
 import org.tallystick.consensus.message.Doubt;
@@ -68,24 +67,23 @@ final class Publishers {
     }
 
     /** The connection has shown that the app itself is sending this. */
-    @Nullable
-    Authentic fromClient(Submission submission, boolean topicChecksSignatures) {
+    Verdict fromClient(Submission submission, boolean topicChecksSignatures) {
         Slice slice = submission.slice();
         Admission admission = submission.admission();
         App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
         if (app == null) {
-            return null;
+            return Verdict.Declined.NOT_AUTHENTIC;
         }
         boolean isTagged = app.hasTagged(slice.digest(), admission, seat.member());
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
             return new Authentic(this, submission, false);
         }
         if (!isTagged && !untaggedByIssuer.tryTake(app.issuer)) {
-            return null;
+            return Verdict.Declined.UNCHECKED;
         }
         if (!isSigned(app, slice.header(), slice.authorship())) {
 
-            return null;
+            return Verdict.Declined.NOT_AUTHENTIC;
         }
         // Without tags, every other replica has to check the signature too.
         return new Authentic(
