@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -235,7 +236,10 @@ final class MemoryGroup {
         }
 
         Authentic inspect(Submission slice) {
-            return (Authentic) inspector.inspect(slice, false);
+            if (inspector.inspect(slice, false) instanceof Authentic authentic) {
+                return authentic;
+            }
+            throw new NoSuchElementException("The slice was declined");
         }
 
         /** Signs a statement that the replica never made, and sends it to its peers. */
