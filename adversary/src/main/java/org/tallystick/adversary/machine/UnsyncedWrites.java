@@ -58,7 +58,19 @@ public final class UnsyncedWrites {
         }
     }
 
+    /** A write that continues a listed one joins it, because a long file is written in thousands of pieces. */
     synchronized void willWrite(String file, long position, long length, long sizeBefore) {
+        for (int i = 0; i < entries.size(); i++) {
+            Entry before = entries.get(i);
+            if (before.kind() == WRITE
+                    && before.file().equals(file)
+                    && before.position() + before.length() == position) {
+                long both = before.length() + length;
+                slots.putLong(before.slot() * SLOT_BYTES + 16, both);
+                entries.set(i, new Entry(before.slot(), WRITE, file, before.position(), both, before.sizeBefore()));
+                return;
+            }
+        }
         add(WRITE, file, position, length, sizeBefore);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,5 +32,22 @@ class UnsyncedWritesTest {
         assertThat(folder.resolve("journal")).hasBinaryContent(new byte[] {1, 2, 0, 4});
         assertThat(folder.resolve("nameless")).doesNotExist();
         assertThat(new UnsyncedWrites(folder.resolve("list")).cutPower(folder)).isZero();
+    }
+
+    @Test
+    void aFileThatIsWrittenInThousandsOfPiecesLosesThemAll() throws IOException {
+        var node = new UnsyncedWrites(folder.resolve("list"));
+        // The first piece overwrites a byte, and the rest make the file longer.
+        for (int position = 1; position <= 5000; position++) {
+            node.willWrite("history", position, 1, Math.max(2, position));
+        }
+        byte[] written = new byte[5001];
+        Arrays.fill(written, (byte) 7);
+        Files.write(folder.resolve("history"), written);
+
+        long lost = new UnsyncedWrites(folder.resolve("list")).cutPower(folder);
+
+        assertThat(lost).isEqualTo(5000);
+        assertThat(folder.resolve("history")).hasBinaryContent(new byte[] {7, 0});
     }
 }
