@@ -1,5 +1,7 @@
 # The three fault workloads
 
+What was done about these figures is in [judging-whole-members.md](judging-whole-members.md) and [failing-over.md](failing-over.md).
+
 Commit 264d650, `--scale 0.04`, all 17,200 clients, on otherwise idle 32-core virtual machines. Each workload ran three
 times: twice with `--share-verification`, and once without (the third figure). **In all nine runs no message failed or went
 undelivered, every fault fired, and the checker found no violation.** One run of each on 3ffaf73 was as clean.
