@@ -176,11 +176,11 @@ class ClientCommandsTest {
 
     @Test
     void aTopicCanHaveEverySignatureChecked() {
-        assertThat(tally("topic create payments --check-signatures").succeeded().out())
+        assertThat(tally("topic create binding --check-signatures").succeeded().out())
                 .contains("all signatures checked");
-        publish("payments", "paid\n").succeeded();
+        publish("binding", "paid\n").succeeded();
 
-        assertThat(tally("topic create payments").err()).contains("already exists", "all signatures checked");
+        assertThat(tally("topic create binding").err()).contains("already exists", "all signatures checked");
     }
 
     @Test
