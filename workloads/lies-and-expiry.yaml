@@ -1,5 +1,6 @@
 # A test of the promises, not of speed. Two members tell several lies at once while history expires, files are written
-# over, a flood waits at the door and honest members fail. Run it unscaled.
+# over, a flood waits at the door and honest members fail. Run it unscaled. Everything has expired by the time
+# that the last resend is answered, so the subscribers are the evidence, and the read-back sees only proven gaps.
 seed: 918377
 seconds: 135
 warmup: 5

@@ -1,5 +1,5 @@
 # A test of the promises, not of speed. Nothing expires, so the read-back covers every acknowledged message. All seven
-# lose power three times: amid large batches, amid the sorting of small ones, and just after a split. Run it unscaled.
+# lose power three times: amid large batches, before small ones are sorted, and just after a split. Run it unscaled.
 seed: 730241
 seconds: 128
 warmup: 5
