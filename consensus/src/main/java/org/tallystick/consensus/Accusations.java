@@ -80,6 +80,11 @@ final class Accusations {
         }
     }
 
+    /** Such a leader need not be late. It can keep two honest replicas in the dark, who must then fetch every batch. */
+    void onEquivocated(int leader) {
+        accuse(leader, "it showed this node one batch, and a quorum another");
+    }
+
     boolean accuses(int member) {
         return context.now < accounts[member].accusedUntil;
     }

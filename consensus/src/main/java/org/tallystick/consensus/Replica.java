@@ -75,7 +75,7 @@ public final class Replica {
 
         relays = new Relays(context);
         requests = new Requests(context, partitions, patience, relays);
-        settlement = new Settlement(context, partitions, requests, heartbeats);
+        settlement = new Settlement(context, partitions, requests, heartbeats, accusations);
         rounds = new Rounds(seat.size());
         ordering = new Ordering(context, partitions, rounds, settlement);
         proposer = new Proposer(context, partitions, rounds, ordering);

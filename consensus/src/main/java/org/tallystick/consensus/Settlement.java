@@ -17,9 +17,12 @@ final class Settlement {
     private final Partitions partitions;
     private final Requests requests;
     private final Heartbeats heartbeats;
+    private final Accusations accusations;
     private long certifiedBatches;
 
-    Settlement(Context context, Partitions partitions, Requests requests, Heartbeats heartbeats) {
+    Settlement(
+            Context context, Partitions partitions, Requests requests, Heartbeats heartbeats, Accusations accusations) {
+        this.accusations = accusations;
         this.context = context;
         this.partitions = partitions;
         this.requests = requests;
@@ -66,6 +69,7 @@ final class Settlement {
     /** Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain. */
     boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches) {
         Leaf leaf = proof.leaf();
+        noticeRival(partition, leaf);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
         List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
         if (path == null) {
@@ -81,5 +85,16 @@ final class Settlement {
         }
         partition.markChanged();
         return true;
+    }
+
+    /** An honest leader proposes one batch for each view and height. */
+    private void noticeRival(Partition partition, Leaf proven) {
+        for (Slot slot : partition.slots) {
+            if (slot.leaf.view() == proven.view()
+                    && slot.leaf.height() == proven.height()
+                    && !slot.leaf.batchHash().equals(proven.batchHash())) {
+                accusations.onEquivocated(slot.round.proposer);
+            }
+        }
     }
 }

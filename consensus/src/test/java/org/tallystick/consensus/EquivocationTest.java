@@ -1,0 +1,63 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+
+class EquivocationTest {
+    private static final int PARTITION = 1;
+    private static final int LEADER = 1;
+    private static final int IN_THE_DARK = 3;
+
+    private final MemoryGroup group = new MemoryGroup(4);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+    private long accused;
+
+    @Test
+    void aLeaderThatShowsOneReplicaAnotherBatchIsAccusedThoughNothingIsLate() {
+        proposeToTheLast(truth -> {
+            Batch batch = truth.batch();
+            ChainHead genesis = ChainHead.genesis(group.roster.exchange(), PARTITION);
+            Batch rival = Batch.after(genesis, 0, 0, batch.header().timeMillis() + 1, 1, batch.slices());
+            return List.of(new Proposal.Entry(truth.view(), rival, truth.admissions()));
+        });
+
+        assertThat(accused).isEqualTo(1 << LEADER);
+    }
+
+    @Test
+    void aLostProposalIsNoCharge() {
+        proposeToTheLast(_ -> List.of());
+
+        assertThat(accused).isZero();
+    }
+
+    private void proposeToTheLast(Function<Proposal.Entry, List<Proposal.Entry>> instead) {
+        group.createPartitions(1);
+        group.hosts.get(IN_THE_DARK).sends = message -> {
+            accused |=
+                    message instanceof Heartbeat heartbeat ? heartbeat.opinion().accused() : 0;
+            return true;
+        };
+        int[] copies = {0};
+        leader.sends = message -> {
+            // A broadcast goes to the peers in order.
+            if (message instanceof Proposal proposal && ++copies[0] == 3) {
+                instead.apply(proposal.entries().getFirst())
+                        .forEach(entry -> leader.deliver(IN_THE_DARK, new Proposal(List.of(entry))));
+                return false;
+            }
+            return true;
+        };
+
+        group.submit(0, 0, 0, List.of(PARTITION), new byte[1]);
+        group.runUntil(() -> group.hosts.get(IN_THE_DARK).height(PARTITION) == 1);
+        group.runFor(500_000);
+    }
+}
