@@ -25,6 +25,8 @@ import picocli.CommandLine.ScopeType;
             SubscribeCommand.class,
             VerifyCommand.class,
             StatusCommand.class,
+            KeysCommand.class,
+            RosterCommand.class,
             CredentialCommand.class,
             NodeCommand.class
         },

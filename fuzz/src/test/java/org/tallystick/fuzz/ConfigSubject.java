@@ -12,13 +12,16 @@ import org.tallystick.simulator.world.Founders;
 import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.MemberFile;
 import org.tallystick.transport.config.RosterFile;
+import org.tallystick.transport.config.RosterSignature;
 
-/** Any text as a roster, key file, client profile or node configuration. Each fails only with a clear error. */
+/** Any text as a roster, key file, member file, client profile or node configuration. Each fails only with a clear error. */
 final class ConfigSubject implements Subject {
-    private static final List<String> FILES = List.of("roster.json", "keys.json", "app.json", "node.json");
+    private static final List<String> FILES =
+            List.of("roster.json", "keys.json", "app.json", "node.json", "member.json");
     private static final List<Consumer<Path>> READERS =
-            List.of(RosterFile::read, KeyFile::read, ClientProfile::read, NodeConfig::read);
+            List.of(RosterFile::readSigned, KeyFile::read, ClientProfile::read, NodeConfig::read, MemberFile::read);
 
     private final Path folder = Files.createTempDirectory("tallystick-fuzz");
     private final Path scratch = folder.resolve("input.json");
@@ -26,13 +29,20 @@ final class ConfigSubject implements Subject {
     ConfigSubject() throws IOException {
         Roster roster = Recording.FOUNDERS.roster();
         Founders.App app = Recording.FOUNDERS.app(0, "desk");
-        RosterFile.write(folder.resolve("roster.json"), roster);
+        var signatures = new ArrayList<RosterSignature>();
+        for (int member : Recording.FOUNDERS.members()) {
+            var own = new MemberFile(
+                    roster.members().get(member), List.of(roster.group(0).node(member)));
+            signatures.add(RosterSignature.sign(roster, own, Recording.FOUNDERS.authority(member)));
+            own.write(folder.resolve("member.json"));
+        }
+        new RosterFile(roster, signatures).write(folder.resolve("roster.json"));
         KeyFile.write(folder.resolve("keys.json"), Recording.FOUNDERS.nodeKeys(0));
         new ClientProfile(roster, app.keys(), app.credential(), 1)
                 .write(folder.resolve("app.json"), folder.resolve("roster.json"));
         Files.writeString(folder.resolve("node.json"), """
                 {"roster": "roster.json", "member": "customs", "group": 0, "keys": "keys.json", "data": "data", "maxClients": 9,
-                 "peerListen": "0.0.0.0:1", "threads": {"clients": 2}, "tuning": {"paceMicros": 500, "silenceMicros": 900000}}""");
+                 "exchange": "%s", "peerListen": "0.0.0.0:1", "threads": {"clients": 2}, "tuning": {"paceMicros": 500, "silenceMicros": 900000}}""".formatted(roster.exchange()));
         NodeConfig.read(folder.resolve("node.json"));
         folder.toFile().deleteOnExit();
         scratch.toFile().deleteOnExit();

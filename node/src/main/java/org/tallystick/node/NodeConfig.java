@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -64,10 +65,17 @@ public record NodeConfig(
     }
 
     private static NodeConfig parse(Section in) {
-        Roster roster = RosterFile.read(in.path("roster"));
+        Roster roster = RosterFile.readSigned(in.path("roster"));
+        // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
+        if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
+            throw in.wrong(
+                    "exchange",
+                    "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
+                            + " replaced: get the right one, and do not copy the fingerprint from this one");
+        }
         var seat = new Seat(roster, in.integer("group", 0, roster.groups().size() - 1, 0), in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
-        PrivateKeys keys = KeyFile.read(in.path("keys"));
+        PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(in.path("keys")));
         if (!keys.publicKeys().equals(listed.keys())) {
             throw in.wrong(
                     "keys",

@@ -11,6 +11,8 @@ public enum Purpose {
     REQUEST("request"),
     /** A member's word that an app is its own. */
     CREDENTIAL("credential"),
+    /** A member's word that it agrees to a roster. */
+    ROSTER("roster"),
     /** A node's or app's word that a TLS key is its own. */
     TLS_KEY("tls-key");
 

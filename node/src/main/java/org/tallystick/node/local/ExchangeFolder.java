@@ -15,6 +15,7 @@ import org.tallystick.transport.config.RosterFile;
  *
  * <pre>
  * roster.json   client.profile   MEMBER/{node.json, node.key, authority.key, node.log, data/}
+ * MEMBER-gN/{node.json, node.key, node.log, data/}      for each group N after the first
  * </pre>
  */
 public final class ExchangeFolder {
@@ -62,12 +63,24 @@ public final class ExchangeFolder {
         return path.resolve(roster.memberName(member));
     }
 
+    public Path nodeFolder(int member, int group) {
+        return group == 0 ? memberFolder(member) : path.resolve(roster.memberName(member) + "-g" + group);
+    }
+
     public Path configFile(int member) {
-        return memberFolder(member).resolve("node.json");
+        return configFile(member, 0);
+    }
+
+    public Path configFile(int member, int group) {
+        return nodeFolder(member, group).resolve("node.json");
     }
 
     public Path keyFile(int member) {
-        return memberFolder(member).resolve("node.key");
+        return keyFile(member, 0);
+    }
+
+    public Path keyFile(int member, int group) {
+        return nodeFolder(member, group).resolve("node.key");
     }
 
     public Path authorityFile(int member) {
@@ -75,12 +88,20 @@ public final class ExchangeFolder {
     }
 
     public Path dataFolder(int member) {
-        return memberFolder(member).resolve("data");
+        return dataFolder(member, 0);
+    }
+
+    public Path dataFolder(int member, int group) {
+        return nodeFolder(member, group).resolve("data");
     }
 
     /** All that the node's processes have printed. */
     public Path logFile(int member) {
-        return memberFolder(member).resolve("node.log");
+        return logFile(member, 0);
+    }
+
+    public Path logFile(int member, int group) {
+        return nodeFolder(member, group).resolve("node.log");
     }
 
     public SigningKey authority(int member) {

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -16,35 +15,74 @@ import org.tallystick.storage.Keeping;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.MemberFile;
 import org.tallystick.transport.config.RosterFile;
+import org.tallystick.transport.config.RosterSignature;
 
 /**
- * Makes the keys, roster and configuration of a new exchange with one group. Whoever runs it has seen every member's
- * secrets, so it is for exchanges that one party runs alone.
+ * Plays every member's part in founding an exchange, with the steps that docs/deploy.md spreads over their machines.
+ * Whoever runs it has seen every member's secrets, so it is for exchanges that one party runs alone.
  */
 public final class Founding {
     private static final List<String> USUAL_NAMES =
             List.of("customs", "north-port", "south-port", "shipping-line", "first-bank", "second-bank", "insurer");
 
-    /** A member, and where its node will listen. */
-    public record Site(String member, Address peerAddress, Address clientAddress) {}
+    /** Where one node will listen. */
+    public record Ports(Address peerAddress, Address clientAddress) {}
+
+    /** A member, and its nodes by group. */
+    public record Site(String member, List<Ports> nodes) {
+        public Site(String member, Address peerAddress, Address clientAddress) {
+            this(member, List.of(new Ports(peerAddress, clientAddress)));
+        }
+    }
+
+    /** One member's secrets, and what it shows the others. */
+    private record Founder(SigningKey authority, List<PrivateKeys> nodeKeys, MemberFile file) {
+        static Founder at(Site site, SecureRandom random) {
+            var authority = SigningKey.generate(random);
+            var nodeKeys = new ArrayList<PrivateKeys>();
+            var nodes = new ArrayList<NodeEntry>();
+            for (Ports ports : site.nodes()) {
+                nodeKeys.add(PrivateKeys.generate(random));
+                nodes.add(new NodeEntry(nodeKeys.getLast().publicKeys(), ports.peerAddress(), ports.clientAddress()));
+            }
+            return new Founder(
+                    authority, nodeKeys, new MemberFile(new Member(site.member(), authority.verifyingKey()), nodes));
+        }
+    }
 
     private Founding() {}
 
-    /** Founds an exchange on free loopback ports. */
+    /** Founds an exchange with one group, on free loopback ports. */
     public static ExchangeFolder onLoopback(Path folder, int members) {
+        return onLoopback(folder, members, 1);
+    }
+
+    public static ExchangeFolder onLoopback(Path folder, int members, int groups) {
         return onLoopback(
                 folder,
-                IntStream.range(0, members).mapToObj(Founding::usualName).toList());
+                IntStream.range(0, members).mapToObj(Founding::usualName).toList(),
+                groups);
     }
 
     public static ExchangeFolder onLoopback(Path folder, List<String> memberNames) {
+        return onLoopback(folder, memberNames, 1);
+    }
+
+    private static ExchangeFolder onLoopback(Path folder, List<String> memberNames, int groups) {
         return found(
                 folder,
                 "tidewater",
                 memberNames.stream()
-                        .map(name -> new Site(name, FreePorts.next(), FreePorts.next()))
+                        .map(name -> new Site(name, freePorts(groups)))
                         .toList());
+    }
+
+    private static List<Ports> freePorts(int nodes) {
+        return IntStream.range(0, nodes)
+                .mapToObj(_ -> new Ports(FreePorts.next(), FreePorts.next()))
+                .toList();
     }
 
     public static String usualName(int member) {
@@ -57,45 +95,46 @@ public final class Founding {
             throw new ConfigException(folder + " already holds an exchange. Choose another folder.");
         }
         var random = new SecureRandom();
-        List<SigningKey> authorities =
-                sites.stream().map(_ -> SigningKey.generate(random)).toList();
-        List<PrivateKeys> nodeKeys =
-                sites.stream().map(_ -> PrivateKeys.generate(random)).toList();
-        var members = new ArrayList<Member>();
-        var nodes = new ArrayList<NodeEntry>();
-        for (int i = 0; i < sites.size(); i++) {
-            Site site = sites.get(i);
-            members.add(new Member(site.member(), authorities.get(i).verifyingKey()));
-            nodes.add(new NodeEntry(nodeKeys.get(i).publicKeys(), site.peerAddress(), site.clientAddress()));
-        }
-        var exchange = new ExchangeFolder(folder, Roster.founding(name, members, List.of(new Group(nodes))));
-        for (int i = 0; i < sites.size(); i++) {
-            KeyFile.writeAuthority(exchange.authorityFile(i), authorities.get(i));
-            KeyFile.write(exchange.keyFile(i), nodeKeys.get(i));
-            String host = sites.get(i).peerAddress().host();
-            writeConfig(
-                    exchange,
-                    i,
-                    sites.stream()
-                            .filter(site -> site.peerAddress().host().equals(host))
-                            .count());
+        List<Founder> founders =
+                sites.stream().map(site -> Founder.at(site, random)).toList();
+        Roster roster =
+                MemberFile.assemble(name, founders.stream().map(Founder::file).toList());
+        var exchange = new ExchangeFolder(folder, roster);
+        var signatures = new ArrayList<RosterSignature>();
+        for (int member = 0; member < founders.size(); member++) {
+            Founder founder = founders.get(member);
+            signatures.add(RosterSignature.sign(roster, founder.file(), founder.authority()));
+            KeyFile.writeAuthority(exchange.authorityFile(member), founder.authority());
+            for (int group = 0; group < roster.groups().size(); group++) {
+                KeyFile.write(
+                        exchange.keyFile(member, group), founder.nodeKeys().get(group));
+                writeConfig(exchange, member, group);
+            }
         }
         exchange.issue(0, "default").write(exchange.profileFile(), exchange.rosterFile());
         // Last, so that a folder with a roster is complete.
-        RosterFile.write(exchange.rosterFile(), exchange.roster());
+        new RosterFile(roster, signatures).write(exchange.rosterFile());
         return exchange;
     }
 
     /** Nodes on one machine share its disk. */
-    private static void writeConfig(ExchangeFolder exchange, int member, long nodesOnMachine) {
-        Path file = exchange.configFile(member);
+    private static void writeConfig(ExchangeFolder exchange, int member, int group) {
+        Roster roster = exchange.roster();
+        String host = roster.group(group).node(member).peerAddress().host();
+        long nodesOnMachine = roster.groups().stream()
+                .flatMap(other -> other.nodes().stream())
+                .filter(node -> node.peerAddress().host().equals(host))
+                .count();
+        Path file = exchange.configFile(member, group);
         JsonFile.write(
                 file,
                 JsonFile.newObject()
                         .put("roster", JsonFile.relative(file, exchange.rosterFile()))
-                        .put("member", exchange.roster().memberName(member))
-                        .put("keys", JsonFile.relative(file, exchange.keyFile(member)))
-                        .put("data", JsonFile.relative(file, exchange.dataFolder(member)))
-                        .put("diskMibPerSecond", Keeping.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine));
+                        .put("exchange", roster.exchange().toString())
+                        .put("member", roster.memberName(member))
+                        .put("group", group)
+                        .put("keys", JsonFile.relative(file, exchange.keyFile(member, group)))
+                        .put("data", JsonFile.relative(file, exchange.dataFolder(member, group)))
+                        .put("diskMibPerSecond", Math.max(1, Keeping.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine)));
     }
 }

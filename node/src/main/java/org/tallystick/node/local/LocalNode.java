@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.transport.config.KeyFile;
 
 /** One member's node on this machine, through all its restarts. Thread-safe. */
 public final class LocalNode {
@@ -50,6 +51,7 @@ public final class LocalNode {
             Path temporary = folder.memberFolder(member).resolve("tmp");
             deleteTree(temporary);
             Files.createDirectories(temporary);
+            KeyFile.makePrivate(folder.keyFile(member));
             running = TiedProcess.start(
                     how.command(folder.configFile(member), temporary, folder.size()), folder.logFile(member));
         } catch (IOException e) {

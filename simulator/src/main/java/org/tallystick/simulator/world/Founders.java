@@ -80,6 +80,10 @@ public final class Founders {
         return member + ":" + NAMES.get(member);
     }
 
+    public SigningKey authority(int member) {
+        return authorities.get(member);
+    }
+
     public PrivateKeys nodeKeys(int member) {
         return nodeKeys.get(member);
     }

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -38,12 +37,9 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** The file holds the app's secret keys, so only its owner can read it. It refers to {@code rosterFile}. */
     public void write(Path file, Path rosterFile) {
-        ObjectNode json = JsonFile.newObject()
+        ObjectNode json = PublicFiles.toJson(roster, credential)
                 .put("roster", JsonFile.relative(file, rosterFile))
-                .put("member", roster.memberName(credential.app().member()))
-                .put("app", credential.app().name())
-                .put("home", roster.memberName(home))
-                .put("credential", credential.issuerSignature().toString());
+                .put("home", roster.memberName(home));
         json.set("keys", KeyFile.toJson(keys));
         JsonFile.writeSecret(file, json);
     }
@@ -65,16 +61,8 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
     private static ClientProfile parse(Section in) {
         Roster roster = RosterFile.read(in.path("roster"));
         PrivateKeys keys = in.section("keys", KeyFile::parse);
-        int member = in.member("member", roster);
-        var credential = new Credential(
-                new AppId(member, in.text("app"), keys.publicKeys()),
-                new Signature(in.hex("credential", Signature.BYTES)));
-        if (!credential.isValidIn(roster)) {
-            throw in.wrong(
-                    "credential",
-                    "was not issued by " + roster.memberName(member) + " of exchange " + roster.name()
-                            + " for this app and these keys. Check that the roster is the right one, or ask the member for a new profile");
-        }
+        Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
+        int member = credential.app().member();
         return new ClientProfile(roster, keys, credential, in.has("home") ? in.member("home", roster) : member);
     }
 }

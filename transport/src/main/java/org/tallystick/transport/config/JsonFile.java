@@ -27,13 +27,19 @@ public final class JsonFile {
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+    /** Of every kind of file. One without a version is taken to have this one. */
+    private static final int VERSION = 1;
+
     private JsonFile() {}
 
     /** @param kind what the file should be, for error messages: "roster", for instance */
     public static <T> T read(Path file, String kind, Function<Section, T> parse) {
         String where = "The " + kind + " " + file;
         try {
-            return Section.parse(JSON.readTree(Files.readAllBytes(file)), file, where, "", parse);
+            return Section.parse(JSON.readTree(Files.readAllBytes(file)), file, where, "", in -> {
+                requireKnownVersion(in);
+                return parse.apply(in);
+            });
         } catch (NoSuchFileException e) {
             throw new ConfigException(where + " does not exist. Check the path.", e);
         } catch (JsonProcessingException e) {
@@ -43,6 +49,16 @@ public final class JsonFile {
             throw new ConfigException(where + " is not valid JSON, or repeats a setting," + position + ".");
         } catch (IOException e) {
             throw new ConfigException(where + " cannot be read: " + e, e);
+        }
+    }
+
+    private static void requireKnownVersion(Section in) {
+        int version = in.integer("version", 0, Integer.MAX_VALUE, VERSION);
+        if (version != VERSION) {
+            throw in.wrong(
+                    "version",
+                    "is " + version + ", and this release reads only version " + VERSION
+                            + ". Use the release that wrote it. Do not edit the number");
         }
     }
 
@@ -72,7 +88,8 @@ public final class JsonFile {
         try {
             // A temporary file starts out readable by its owner alone.
             Path draft = Files.createTempFile(Files.createDirectories(folderOf(file)), ".draft", null);
-            Files.writeString(draft, content.toPrettyString() + "\n");
+            Files.writeString(
+                    draft, newObject().put("version", VERSION).setAll(content).toPrettyString() + "\n");
             try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
                 channel.force(true);
             }

@@ -3,57 +3,100 @@ package org.tallystick.transport.config;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
-import org.tallystick.ledger.crypto.AgreementKey;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
-import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 
-/** {@code roster.json}: the members, their nodes' public keys, and where the nodes listen. It holds no secret. */
-public final class RosterFile {
-    private RosterFile() {}
-
-    /** @throws ConfigException if the file is missing or wrong */
-    public static Roster read(Path file) {
-        return JsonFile.read(file, "roster", RosterFile::parse);
+/**
+ * {@code roster.json}: the members, their nodes' public keys, where the nodes listen, and the members' signatures. It
+ * holds no secret.
+ */
+public record RosterFile(Roster roster, List<RosterSignature> signatures) {
+    public RosterFile {
+        signatures = List.copyOf(signatures);
     }
 
+    /**
+     * Leaves the signatures unchecked. They tell a client nothing: its credential already names the roster's hash.
+     *
+     * @throws ConfigException if the file is missing or wrong
+     */
+    public static Roster read(Path file) {
+        return JsonFile.read(file, "roster", in -> parse(in, false)).roster;
+    }
+
+    /** Checks the signatures that it has, which may be none. */
+    public static RosterFile readDraft(Path file) {
+        return JsonFile.read(file, "roster", in -> parse(in, true));
+    }
+
+    /** @throws ConfigException unless every member has signed it */
+    public static Roster readSigned(Path file) {
+        RosterFile read = readDraft(file);
+        if (!read.yetToSign().isEmpty()) {
+            throw new ConfigException(
+                    "The roster " + file + " has not been signed by "
+                            + String.join(", ", read.yetToSign())
+                            + ", and cannot be used until every member has signed. Get the one that `tally roster seal` wrote.");
+        }
+        return read.roster;
+    }
+
+    /** Writes it without signatures. */
     public static void write(Path file, Roster roster) {
+        new RosterFile(roster, List.of()).write(file);
+    }
+
+    /** The names of the members whose signatures it lacks. */
+    public List<String> yetToSign() {
+        return IntStream.range(0, roster.members().size())
+                .filter(member -> signatures.stream().noneMatch(signature -> signature.member() == member))
+                .mapToObj(roster::memberName)
+                .toList();
+    }
+
+    public void write(Path file) {
         ObjectNode json = JsonFile.newObject()
                 .put("name", roster.name())
                 .put("exchange", roster.exchange().toString())
                 .put("epoch", roster.epoch());
         ArrayNode members = json.putArray("members");
-        for (Member member : roster.members()) {
-            members.addObject()
-                    .put("name", member.name())
-                    .put("authorityKey", member.authority().toString());
-        }
+        roster.members().forEach(member -> members.add(toJson(member)));
         ArrayNode groups = json.putArray("groups");
         for (Group group : roster.groups()) {
             ArrayNode nodes = groups.addObject().putArray("nodes");
-            for (NodeEntry node : group.nodes()) {
-                nodes.addObject()
-                        .put("signingKey", node.keys().signing().toString())
-                        .put("agreementKey", node.keys().agreement().toString())
-                        .put("peerAddress", node.peerAddress().toString())
-                        .put("clientAddress", node.clientAddress().toString());
-            }
+            group.nodes().forEach(node -> nodes.add(PublicFiles.toJson(node)));
         }
+        ArrayNode signed = json.putArray("signatures");
+        signatures.forEach(signature -> signed.add(signature.toJson(roster)));
         JsonFile.write(file, json);
     }
 
-    private static Roster parse(Section in) {
-        var roster = new Roster(
-                Digest.of(in.hex("exchange", Digest.BYTES)),
+    private static RosterFile parse(Section in, boolean checksSignatures) {
+        Roster roster = parseRoster(in);
+        Function<Section, RosterSignature> parse = entry -> {
+            RosterSignature signature = RosterSignature.parse(entry, roster);
+            return checksSignatures ? signature.requireValid(entry, roster) : signature;
+        };
+        return new RosterFile(roster, in.has("signatures") ? in.sections("signatures", parse) : List.of());
+    }
+
+    private static Roster parseRoster(Section in) {
+        Digest exchange = Digest.of(in.hex("exchange", Digest.BYTES));
+        if (in.integer("epoch", 0, Integer.MAX_VALUE) != 0) {
+            // Nothing would tie a later epoch's keys to the exchange's hash.
+            throw in.wrong("epoch", "must be 0: this release knows only an exchange's founding roster");
+        }
+        Roster roster = Roster.founding(
                 in.text("name"),
-                in.integer("epoch", 0, Integer.MAX_VALUE),
                 in.sections("members", RosterFile::parseMember),
-                in.sections("groups", group -> new Group(group.sections("nodes", RosterFile::parseNode))));
-        if (roster.epoch() == 0 && !roster.equals(Roster.founding(roster.name(), roster.members(), roster.groups()))) {
+                in.sections("groups", group -> new Group(group.sections("nodes", PublicFiles::parseNode))));
+        if (!roster.exchange().equals(exchange)) {
             throw in.wrong(
                     "exchange",
                     "is not the hash of these names and keys, so one of them has been changed. Only addresses may be"
@@ -62,14 +105,13 @@ public final class RosterFile {
         return roster;
     }
 
-    private static Member parseMember(Section in) {
+    static Member parseMember(Section in) {
         return new Member(in.text("name"), new VerifyingKey(in.hex("authorityKey", VerifyingKey.BYTES)));
     }
 
-    private static NodeEntry parseNode(Section in) {
-        var keys = new PublicKeys(
-                new VerifyingKey(in.hex("signingKey", VerifyingKey.BYTES)),
-                new AgreementKey(in.hex("agreementKey", AgreementKey.BYTES)));
-        return new NodeEntry(keys, in.address("peerAddress"), in.address("clientAddress"));
+    static ObjectNode toJson(Member member) {
+        return JsonFile.newObject()
+                .put("name", member.name())
+                .put("authorityKey", member.authority().toString());
     }
 }

@@ -1,2 +1,2 @@
-/** The files that people handle: the roster, key files and client profiles. All are JSON. */
+/** The files that people handle: the roster and what it is made from, key files and client profiles. All are JSON. */
 package org.tallystick.transport.config;

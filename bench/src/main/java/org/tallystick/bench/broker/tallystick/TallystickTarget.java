@@ -16,9 +16,9 @@ import org.tallystick.node.local.Founding;
 /** An exchange of seven members with one node each. */
 public final class TallystickTarget implements Target {
     /** On named hosts, member m listens on these ports plus m, so that members can share a host. */
-    private static final int FIRST_PEER_PORT = 17100;
+    private static final int FIRST_PEER_PORT = 7100;
 
-    private static final int FIRST_CLIENT_PORT = 17200;
+    private static final int FIRST_CLIENT_PORT = 7200;
 
     @Override
     public void prepare(Path folder, Workload workload, List<String> hosts) {

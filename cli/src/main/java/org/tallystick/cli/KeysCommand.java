@@ -1,0 +1,76 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.PublicFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "keys",
+        description = "Make secret keys, on the machine that will use them. See docs/deploy.md.",
+        synopsisSubcommandLabel = "COMMAND")
+final class KeysCommand {
+    private static final String OUT = "The secret key file to write. Default: ${DEFAULT-VALUE}.";
+
+    private final SecureRandom random = new SecureRandom();
+
+    @Command(description = "Make a member's authority key, which signs the roster and its apps' credentials.")
+    void authority(
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = "authority.key", description = OUT) Path out) {
+        KeyFile.writeAuthority(NewFiles.require(out), SigningKey.generate(random));
+        System.out.println("Wrote " + out + ". Keep it secret, and back it up. No node needs it.");
+    }
+
+    @Command(description = "Make a node's keys, and beside them a public file for `tally roster member`.")
+    void node(
+            @Option(
+                            names = "--peer-address",
+                            paramLabel = "HOST:PORT",
+                            required = true,
+                            description = "Where the other members' nodes will reach it.")
+                    String peerAddress,
+            @Option(
+                            names = "--client-address",
+                            paramLabel = "HOST:PORT",
+                            required = true,
+                            description = "Where every member's apps will reach it.")
+                    String clientAddress,
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = "node.key", description = OUT) Path out) {
+        var keys = PrivateKeys.generate(random);
+        var node = new NodeEntry(keys.publicKeys(), Address.parse(peerAddress), Address.parse(clientAddress));
+        if (node.peerAddress().equals(node.clientAddress())) {
+            throw new CommandException("A node needs two different ports, one for peers and one for clients.");
+        }
+        PublicFiles.writeNode(writeSecret(out, keys), node);
+        tell(out);
+    }
+
+    @Command(description = "Make an app's keys, and beside them a public file for `tally credential issue`.")
+    void app(@Option(names = "--out", paramLabel = "FILE", defaultValue = "app.key", description = OUT) Path out) {
+        var keys = PrivateKeys.generate(random);
+        PublicFiles.writeApp(writeSecret(out, keys), keys.publicKeys());
+        tell(out);
+    }
+
+    /** Returns where the public half goes. */
+    private static Path writeSecret(Path file, PrivateKeys keys) {
+        Path publicFile = NewFiles.require(publicFileOf(NewFiles.require(file)));
+        KeyFile.write(file, keys);
+        return publicFile;
+    }
+
+    private static Path publicFileOf(Path keyFile) {
+        return Path.of(keyFile.toString().replaceFirst("\\.key$", "") + ".pub");
+    }
+
+    private static void tell(Path keyFile) {
+        System.out.println("Wrote " + keyFile + ", which stays on this machine, and " + publicFileOf(keyFile)
+                + ", which goes to whoever holds your member's authority key.");
+    }
+}

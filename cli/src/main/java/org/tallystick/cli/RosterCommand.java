@@ -1,0 +1,145 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.MemberFile;
+import org.tallystick.transport.config.PublicFiles;
+import org.tallystick.transport.config.RosterFile;
+import org.tallystick.transport.config.RosterSignature;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "roster",
+        description = "Found an exchange with other organizations: member, assemble, inspect, sign, seal.",
+        synopsisSubcommandLabel = "COMMAND")
+final class RosterCommand {
+    private static final String AUTHORITY = "Your member's authority key.";
+    private static final String MINE = "Your own copy of your member file.";
+    private static final String OUT = "The file to write.";
+
+    @Command(description = "1. Each member: write the public file that the others need from it.")
+    void member(
+            @Parameters(index = "0", paramLabel = "NAME", description = "The member's name.") String name,
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "NODE.pub",
+                            description = "Its nodes' public files: one for each group, in order.")
+                    List<Path> nodes,
+            @Option(names = "--authority", paramLabel = "FILE", required = true, description = AUTHORITY)
+                    Path authorityFile,
+            @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
+        var member = new Member(name, readAuthority(authorityFile).verifyingKey());
+        new MemberFile(member, nodes.stream().map(PublicFiles::readNode).toList()).write(NewFiles.require(out));
+        System.out.println("Wrote " + out + ". It holds no secret. Keep a copy, and send it to the other members.");
+    }
+
+    @Command(description = "2. Anyone: make a draft roster from all the member files.")
+    void assemble(
+            @Parameters(index = "0", paramLabel = "NAME", description = "The exchange's name.") String name,
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "MEMBER_FILE",
+                            description = "One for each member. Their order is part of the fingerprint.")
+                    List<Path> members,
+            @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
+        Roster roster =
+                MemberFile.assemble(name, members.stream().map(MemberFile::read).toList());
+        RosterFile.write(NewFiles.require(out), roster);
+        System.out.println("Wrote " + out + ". Send it to every member to inspect and sign.");
+    }
+
+    @Command(description = "3. Each member: show a roster, who has signed it, and the fingerprint to compare.")
+    void inspect(
+            @Parameters(paramLabel = "ROSTER", description = "A draft, or a sealed roster.") Path file,
+            @Option(names = "--mine", paramLabel = "FILE", description = MINE + " Exits 1 if the roster differs.")
+                    @Nullable
+                    Path mine) {
+        RosterFile draft = RosterFile.readDraft(file);
+        Roster roster = draft.roster();
+        System.out.println("Exchange " + roster.name() + ": " + roster.members().size() + " members, of which "
+                + roster.group(0).maxFaulty() + " may fail or lie.");
+        for (int member = 0; member < roster.members().size(); member++) {
+            print(draft, member);
+        }
+        if (mine != null) {
+            System.out.println("\nThe keys and addresses of "
+                    + roster.memberName(MemberFile.read(mine).placeIn(roster)) + " are exactly those in " + mine + ".");
+        }
+        System.out.println("\nFingerprint: " + roster.exchange());
+    }
+
+    @Command(description = "4. Each member: sign the draft, once all the others have told you the same fingerprint.")
+    void sign(
+            @Parameters(paramLabel = "ROSTER", description = "The draft.") Path file,
+            @Option(
+                            names = "--fingerprint",
+                            paramLabel = "HASH",
+                            required = true,
+                            description = "As each of the other members has told it to you in person.")
+                    String fingerprint,
+            @Option(names = "--mine", paramLabel = "FILE", required = true, description = MINE) Path mine,
+            @Option(names = "--authority", paramLabel = "FILE", required = true, description = AUTHORITY)
+                    Path authorityFile,
+            @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
+        Roster roster = RosterFile.readDraft(file).roster();
+        if (!roster.exchange().toString().equalsIgnoreCase(fingerprint.replace(" ", ""))) {
+            throw new CommandException(
+                    file + " does not have that fingerprint, so nothing was signed. Check for a typing"
+                            + " mistake. If there is none, you were sent another roster than the others were: tell them.");
+        }
+        RosterSignature.sign(roster, MemberFile.read(mine), readAuthority(authorityFile))
+                .write(NewFiles.require(out), roster);
+        System.out.println(
+                "Wrote " + out + ". Send it to whoever will seal the roster. Your nodes' configuration needs:"
+                        + "\n  \"exchange\": \"" + roster.exchange() + "\"");
+    }
+
+    @Command(description = "5. Anyone: join the draft and every member's signature into the roster that nodes accept.")
+    void seal(
+            @Parameters(index = "0", paramLabel = "ROSTER", description = "The draft.") Path file,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "SIGNATURE", description = "One for each member.")
+                    List<Path> signatures,
+            @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
+        Roster roster = RosterFile.readDraft(file).roster();
+        var sealed = new RosterFile(
+                roster,
+                signatures.stream()
+                        .map(signature -> RosterSignature.read(signature, roster))
+                        .toList());
+        if (!sealed.yetToSign().isEmpty()) {
+            throw new CommandException("Nothing was written, because every member must sign. Still missing: "
+                    + String.join(", ", sealed.yetToSign()) + ".");
+        }
+        sealed.write(NewFiles.require(out));
+        System.out.println("Wrote " + out + ", signed by all. Send it to every member.");
+    }
+
+    static SigningKey readAuthority(Path file) {
+        return KeyFile.readAuthority(KeyFile.requirePrivate(file));
+    }
+
+    private static void print(RosterFile draft, int member) {
+        Roster roster = draft.roster();
+        String name = roster.memberName(member);
+        System.out.println("\n" + name + (draft.yetToSign().contains(name) ? ", yet to sign" : ", has signed"));
+        System.out.println("  authority key  " + roster.members().get(member).authority());
+        for (int group = 0; group < roster.groups().size(); group++) {
+            NodeEntry node = roster.group(group).node(member);
+            // An address is another member's text, and could otherwise redraw the screen.
+            System.out.println(Text.printable("  node in group " + group + ": peers " + node.peerAddress()
+                    + ", clients " + node.clientAddress()));
+            System.out.println("    signing key    " + node.keys().signing());
+            System.out.println("    agreement key  " + node.keys().agreement());
+        }
+    }
+}
