@@ -1,7 +1,9 @@
-# Sourced by ./tally and ./check. Finds a JDK 25 and Maven, or says how to get them.
+# Sourced by ./tally, ./check and a release's launcher. Finds a JDK 25 and Maven, or says how to get them.
 # It must run on macOS's bash 3.2 as well.
 
 required_java=25
+# A release only runs Java, so its launcher sets this to "java".
+java_tool=${java_tool:-javac}
 
 java_major_version() {
     sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release" 2>/dev/null || true
@@ -9,8 +11,8 @@ java_major_version() {
 
 jdk_candidates() {
     echo "${JAVA_HOME:-}"
-    if command -v javac >/dev/null; then
-        dirname "$(dirname "$(readlink -f "$(command -v javac)" 2>/dev/null || echo /)")"
+    if command -v "$java_tool" >/dev/null; then
+        dirname "$(dirname "$(readlink -f "$(command -v "$java_tool")" 2>/dev/null || echo /)")"
     fi
     printf '%s\n' /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
         /Library/Java/JavaVirtualMachines/*/Contents/Home \
@@ -25,7 +27,7 @@ jdk_candidates() {
 find_jdk() {
     local candidate version later=""
     while IFS= read -r candidate; do
-        [ -n "$candidate" ] && [ -x "$candidate/bin/javac" ] || continue
+        [ -n "$candidate" ] && [ -x "$candidate/bin/$java_tool" ] || continue
         version=$(java_major_version "$candidate")
         if [ "${version:-0}" -eq "$required_java" ]; then
             export JAVA_HOME=$candidate

@@ -12,6 +12,8 @@ public enum Fault {
     CRASH,
     /** SIGKILL and the loss of the data folder, then a restart. Fires once for each folder that held data. */
     WIPE,
+    /** SIGTERM, then a restart, which waits until it has stopped. Fires once for each process asked to stop. */
+    RESTART,
     /** Traffic with the members that are not listed vanishes. Fires for each message lost. */
     ISOLATE,
     /** Fires for each sync made slower. */
@@ -58,7 +60,7 @@ public enum Fault {
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
-            case PAUSE, CRASH, WIPE, ISOLATE, SLOW_DISK -> false;
+            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, SLOW_DISK -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE -> true;
         };
     }

@@ -77,7 +77,8 @@ public final class FaultyExchange implements AutoCloseable {
 
     private static Launch launchFor(ExchangePlan plan, ExchangeFolder folder) {
         Launch shipped = Launch.standard().withJvmOptions(plan.jvmOptions());
-        if (plan.rttMillis().isEmpty() && Set.of(Fault.PAUSE, Fault.WIPE).containsAll(plan.faults())) {
+        if (plan.rttMillis().isEmpty()
+                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART).containsAll(plan.faults())) {
             return shipped;
         }
         return shipped.withMain(
@@ -173,7 +174,7 @@ public final class FaultyExchange implements AutoCloseable {
             this.members = members;
             firedBefore = total();
             atOnce(members, member -> member.begin(dose));
-            if (Set.of(Fault.PAUSE, Fault.CRASH, Fault.WIPE).contains(dose.fault())) {
+            if (Set.of(Fault.PAUSE, Fault.CRASH, Fault.WIPE, Fault.RESTART).contains(dose.fault())) {
                 // These fire at their start or never, and must not be credited with an overlapping one's count.
                 firedInAll = total() - firedBefore;
             }

@@ -46,6 +46,7 @@ final class FaultyMember {
                 case PAUSE -> count(Fault.PAUSE, process.beginPause());
                 case CRASH -> count(Fault.CRASH, cutPower());
                 case WIPE -> count(Fault.WIPE, wipe());
+                case RESTART -> count(Fault.RESTART, process.beginOutage(node::askToStop));
                 default -> setSwitch(dose.fault());
             }
         } catch (IOException e) {
@@ -58,6 +59,10 @@ final class FaultyMember {
         switch (dose.fault()) {
             case PAUSE -> process.endPause();
             case CRASH, WIPE -> process.endOutage();
+            case RESTART -> {
+                node.stop();
+                process.endOutage();
+            }
             default -> setSwitch(dose.fault());
         }
     }

@@ -1,9 +1,12 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.NodeMain;
+import org.tallystick.node.Preflight;
 import org.tallystick.node.Wiring;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "Run one member's node in the foreground, until SIGTERM.")
@@ -13,8 +16,17 @@ final class NodeCommand implements Runnable {
             description = "The node's configuration: see docs/node.md. `tally dev` writes DIR/MEMBER/node.json.")
     private Path config = Path.of("");
 
+    @Option(
+            names = "--check",
+            description = "Only check the configuration. It changes nothing, and is safe while the node runs.")
+    private boolean check;
+
     @Override
     public void run() {
-        NodeMain.run(config, _ -> Wiring.DIRECT);
+        if (check) {
+            System.out.println(Preflight.check(NodeConfig.read(config)));
+        } else {
+            NodeMain.run(config, _ -> Wiring.DIRECT);
+        }
     }
 }

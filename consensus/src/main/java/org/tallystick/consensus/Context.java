@@ -30,6 +30,11 @@ final class Context {
 
     long leaderChanges;
 
+    /** True once the node is about to stop. See {@link HandOver}. */
+    boolean isLeaving;
+
+    boolean refusesToLead;
+
     /** The replica's parts do not call each other in circles. They note a change here, and it is followed up later. */
     final ArrayDeque<Partition> changed = new ArrayDeque<>();
 

@@ -76,6 +76,11 @@ final class Peer {
         }
     }
 
+    /** A member that is about to stop accuses itself. */
+    boolean isLeaving() {
+        return (accused >> member & 1) != 0;
+    }
+
     boolean isCaughtUpWith() {
         return head != null && head.isEmpty();
     }

@@ -129,7 +129,7 @@ final class Peers {
 
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {
-        long accused = 0;
+        long accused = context.isLeaving ? 1L << context.self() : 0;
         for (Peer peer : others) {
             boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
             if (isMissed || isRejected(peer) || accusations.accuses(peer.member)) {
@@ -143,6 +143,7 @@ final class Peers {
         Peer peer = get(member);
         return standing == Standing.CURRENT
                 && peer.saysFit
+                && !peer.isLeaving()
                 && isFit(member)
                 && context.since(peer.wellSince) >= context.tuning.probationMicros();
     }
@@ -203,7 +204,7 @@ final class Peers {
             startedAt = context.now;
         }
         Standing next = judge();
-        isSelfFit = next == Standing.CURRENT && remembersItsVotes;
+        isSelfFit = next == Standing.CURRENT && remembersItsVotes && !context.refusesToLead;
         if (next != standing) {
             standing = next;
             context.currentSince = next == Standing.CURRENT ? context.now : context.currentSince;

@@ -54,6 +54,7 @@ public final class Replica {
     private final Deadlines deadlines;
     private final Checkpoints checkpoints;
     private final HandBack handBack;
+    private final HandOver handOver;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
     private final Doubts doubts;
@@ -85,6 +86,7 @@ public final class Replica {
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
         handBack = new HandBack(context, partitions, peers, viewChanges);
+        handOver = new HandOver(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
         doubts = new Doubts(context, partitions, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
@@ -103,6 +105,11 @@ public final class Replica {
             context.diskSpace = space;
             partitions.all().forEach(Partition::markChanged);
         }
+    }
+
+    /** Begins to give up all its partitions, for good, and says how far that has come. Call it until it is done. */
+    public Leaving leave() {
+        return handOver.proceed();
     }
 
     /** A slice from a client of this node. */
@@ -252,6 +259,7 @@ public final class Replica {
             amnesia.step();
             rejoins.step();
             handBack.step();
+            handOver.step();
         }
     }
 

@@ -3,8 +3,11 @@ package org.tallystick.node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.HistoryServer;
@@ -27,10 +30,12 @@ import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.node.upkeep.SpaceWatch;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
+import org.tallystick.node.work.GracefulStop;
 import org.tallystick.node.work.PeerReads;
 import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.Departure;
 import org.tallystick.serving.Serving;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Keeping;
@@ -59,6 +64,8 @@ public final class Node implements AutoCloseable {
 
     private final Statistics statistics = new Statistics();
 
+    private @Nullable GracefulStop gracefulStop;
+
     private Node() {}
 
     /**
@@ -77,6 +84,11 @@ public final class Node implements AutoCloseable {
             node.close();
             throw e;
         }
+    }
+
+    /** Hands its partitions over and sends its clients away. Returns false if the time ran out. Then call {@link #close}. */
+    public boolean leave(Duration limit) throws InterruptedException {
+        return Objects.requireNonNull(gracefulStop).run(limit);
     }
 
     /** Finishes the flush under way, and closes the store. */
@@ -139,6 +151,7 @@ public final class Node implements AutoCloseable {
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
         var effects = new NodeEffects(peers, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
+        gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         listen("clients", config.clientListen(), address -> clients.listen(address, self));

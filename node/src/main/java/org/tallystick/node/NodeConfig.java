@@ -22,6 +22,7 @@ import org.tallystick.transport.config.Section;
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
+ * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
  */
 public record NodeConfig(
@@ -33,6 +34,7 @@ public record NodeConfig(
         int maxClients,
         int catchUpMibPerSecond,
         int diskMibPerSecond,
+        Duration handOverLimit,
         Threads threads,
         Scrubber.Pace scrub,
         Tuning tuning) {
@@ -82,16 +84,22 @@ public record NodeConfig(
                     "names a key file that is not the one the roster lists for " + roster.memberName(seat.member())
                             + " in group " + seat.groupId() + ". Check \"member\", \"group\" and \"roster\"");
         }
+        Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
+        Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
+        if (peerListen.equals(clientListen)) {
+            throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
+        }
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
         return new NodeConfig(
                 seat,
                 keys,
                 in.path("data"),
-                in.has("peerListen") ? in.address("peerListen") : listed.peerAddress(),
-                in.has("clientListen") ? in.address("clientListen") : listed.clientAddress(),
+                peerListen,
+                clientListen,
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
+                Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);

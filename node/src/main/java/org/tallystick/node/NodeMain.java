@@ -1,6 +1,7 @@
 package org.tallystick.node;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class NodeMain {
         run(Path.of(args[0]), _ -> Wiring.DIRECT);
     }
 
-    /** Makes this process a node. It never returns: SIGTERM ends it cleanly, and a failure ends it at once. */
+    /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure ends it at once. */
     public static void run(Path configFile, Function<NodeConfig, Wiring> wiring) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
         // Alongside recovery, so that a restart is over sooner.
@@ -37,7 +38,7 @@ public final class NodeMain {
         try {
             NodeConfig config = NodeConfig.read(configFile);
             Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, config.handOverLimit()), "shutdown"));
         } catch (ConfigException e) {
             halt(EXIT_MISCONFIGURED, e.getMessage(), null);
         } catch (RuntimeException e) {
@@ -48,8 +49,17 @@ public final class NodeMain {
         }
     }
 
-    private static void stop(Node node) {
+    private static void stop(Node node, Duration handOverLimit) {
         LOG.info("Stopping.");
+        try {
+            if (!node.leave(handOverLimit) && handOverLimit.isPositive()) {
+                LOG.warn(
+                        "Handing over took more than {} s. Nothing is lost, but some messages will be late.",
+                        handOverLimit.toSeconds());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         node.close();
         LOG.info("Stopped cleanly.");
     }

@@ -2,12 +2,15 @@ package org.tallystick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +18,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.ExchangeFolder;
@@ -22,6 +28,9 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.MemberFile;
+import org.tallystick.transport.config.RosterFile;
+import org.tallystick.transport.config.RosterSignature;
 
 /** What an operator sees when a node cannot start, and what becomes of nodes whose parent dies. */
 class StartupTest {
@@ -59,6 +68,59 @@ class StartupTest {
         KeyFile.write(files.keyFile(0), KeyFile.read(files.keyFile(1)));
         assertThatThrownBy(() -> NodeConfig.read(files.configFile(0)))
                 .hasMessageContaining("not the one the roster lists for customs");
+    }
+
+    @Test
+    void aRosterMadeUpAroundTheNodesKeysIsRefusedThoughAllItsMembersSigned() throws IOException {
+        var authorities = new ArrayList<SigningKey>();
+        var madeUp = new ArrayList<MemberFile>();
+        for (int member = 0; member < files.size(); member++) {
+            authorities.add(SigningKey.generate(new SecureRandom()));
+            madeUp.add(new MemberFile(
+                    new Member(
+                            files.roster().memberName(member),
+                            authorities.getLast().verifyingKey()),
+                    List.of(files.roster().group(0).node(member))));
+        }
+        Roster roster = MemberFile.assemble(files.roster().name(), madeUp);
+        var signatures = new ArrayList<RosterSignature>();
+        for (int member = 0; member < files.size(); member++) {
+            signatures.add(RosterSignature.sign(roster, madeUp.get(member), authorities.get(member)));
+        }
+        new RosterFile(roster, signatures).write(files.rosterFile());
+
+        assertThat(failureToStart(NodeMain.EXIT_MISCONFIGURED)).contains("is not the fingerprint of the roster");
+    }
+
+    @Test
+    void aKeyFileThatOthersCanReadIsRefused() throws IOException {
+        Files.setPosixFilePermissions(files.keyFile(0), PosixFilePermissions.fromString("rw-r-----"));
+        assertThatThrownBy(() -> NodeConfig.read(files.configFile(0))).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void theCheckFindsADataFolderThatCannotBeMadeAndAnAddressThatIsNotThisMachines() throws IOException {
+        assertThat(Preflight.check(NodeConfig.read(files.configFile(0)))).contains("customs", "will be made");
+        assertThat(files.dataFolder(0)).doesNotExist();
+
+        Files.createFile(files.dataFolder(0));
+        assertThatThrownBy(() -> Preflight.check(NodeConfig.read(files.configFile(0))))
+                .hasMessageContaining("is not a folder");
+        configure("\"peerListen\": \"192.0.2.1:7100\"");
+        assertThatThrownBy(() -> Preflight.check(NodeConfig.read(files.configFile(0))))
+                .hasMessageContaining("cannot listen on 192.0.2.1:7100");
+    }
+
+    @Test
+    void everySettingIsDocumented() throws IOException {
+        configure("\"unknown\": 1");
+        String error =
+                catchThrowable(() -> NodeConfig.read(files.configFile(0))).getMessage();
+        String[] settings = error.replaceAll(".*The settings are |\\.$", "").split(", ", -1);
+
+        assertThat(settings).contains("roster", "handOverSeconds");
+        assertThat(Files.readString(Path.of("../docs/node.md")))
+                .contains(Stream.of(settings).map(name -> "`" + name + "`").toList());
     }
 
     @Test

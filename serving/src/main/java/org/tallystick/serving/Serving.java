@@ -42,6 +42,7 @@ public final class Serving {
     private final ServingHost host;
     private final Catalog catalog;
     private final Heights heights = new Heights();
+    private final Counters counters = new Counters();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
     private Turn turn = new Turn();
@@ -70,7 +71,6 @@ public final class Serving {
                 heights.raise(partition.partition(), certified.height());
             }
         }
-        var counters = new Counters();
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(
                     new Shard(seat, inspector, history, host, thread, counters, heights.copy(), threads.size())));
@@ -116,6 +116,14 @@ public final class Serving {
     public void standingChanged(Standing changed) {
         standing = changed;
         notice(shard -> shard.onStanding(changed));
+    }
+
+    void sendClientsAway() {
+        mailboxes.forEach(mailbox -> mailbox.shard.thread.execute(mailbox.shard::sendClientsAway));
+    }
+
+    long connections() {
+        return counters.connections.sum();
     }
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */

@@ -54,6 +54,7 @@ public final class Shard {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final ArrayDeque<Session> unsettled = new ArrayDeque<>();
     private boolean isSettling;
+    private boolean isLeaving;
 
     Shard(
             Seat seat,
@@ -87,6 +88,10 @@ public final class Shard {
         var session = new Session(this, app, link);
         sessions.add(session);
         counters.connections.increment();
+        if (isLeaving) {
+            // Before the standing, or the client would settle here first.
+            session.send(new ToClient.Leaving());
+        }
         session.send(new ToClient.StandingIs(standing));
         settle();
         return session;
@@ -147,6 +152,11 @@ public final class Shard {
                 session.publishing.intake.refuseWaiting();
             }
         }
+    }
+
+    void sendClientsAway() {
+        isLeaving = true;
+        new Farewells(this, sessions).step();
     }
 
     /** The shard has missed announcements, so it cannot tell what it owes its clients. They will connect again. */

@@ -51,6 +51,7 @@ final class Storm {
                 this::shiftAClock,
                 () -> crash(anyMachine()),
                 () -> crash(aLeader()),
+                this::stopGracefully,
                 this::blackOut,
                 this::damageADisk,
                 () -> anyApp().process().disturb(),
@@ -182,6 +183,12 @@ final class Storm {
     private void crash(Machine machine) {
         Fault how = dice.oneOf(List.of(Fault.POWER_LOSS, Fault.POWER_LOSS, Fault.PROCESS_KILLED, Fault.FAILED_SYNC));
         stop(machine, how, dice.chance(0.6) ? 100 * World.MILLISECOND : 0);
+    }
+
+    private void stopGracefully() {
+        Machine machine = dice.nextBoolean() ? aLeader() : anyMachine();
+        machine.askToStop();
+        afterAWhile(machine::start);
     }
 
     private void blackOut() {

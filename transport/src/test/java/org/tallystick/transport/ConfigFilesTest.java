@@ -85,6 +85,19 @@ class ConfigFilesTest {
                 .hasNoCause();
     }
 
+    @Test
+    void aFileOfAnotherVersionIsRefusedBeforeAnythingInItIsJudged() throws IOException {
+        edit("roster.json", "\"version\" : 1", "\"version\" : 2");
+        edit("roster.json", "\"members\"", "\"parties\"");
+        assertThatThrownBy(this::readProfile).hasMessageContaining("is 2, and this release reads only version 1");
+    }
+
+    @Test
+    void aLaterEpochIsNoWayAroundTheHash() throws IOException {
+        edit("roster.json", "\"epoch\" : 0", "\"epoch\" : 1");
+        assertThatThrownBy(this::readProfile).hasMessageContaining("\"epoch\" must be 0");
+    }
+
     private ClientProfile readProfile() {
         return ClientProfile.read(folder.resolve("apps/desk.profile"));
     }

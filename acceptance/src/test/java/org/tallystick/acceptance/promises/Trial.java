@@ -89,7 +89,7 @@ final class Trial implements AutoCloseable {
         @Override
         public void close() {
             Effect effect = switch (fault) {
-                case PAUSE, CRASH, WIPE -> Effect.DOWN;
+                case PAUSE, CRASH, WIPE, RESTART -> Effect.DOWN;
                 case ISOLATE -> Effect.ISOLATED;
                 default -> Effect.MISBEHAVING;
             };
@@ -208,6 +208,10 @@ final class Trial implements AutoCloseable {
         try (episode) {
             story.run();
         }
+    }
+
+    List<MemberChange> memberChanges() {
+        return List.copyOf(memberChanges);
     }
 
     /** What each member that answers says about itself. */

@@ -59,10 +59,15 @@ public final class MemberProcess {
     }
 
     /** Kills the process. Returns false if the member was down already. */
-    public synchronized boolean beginOutage() {
+    public boolean beginOutage() {
+        return beginOutage(controls::kill);
+    }
+
+    /** Ends the process in another way. The caller sees to it that it is gone before the outage ends. */
+    public synchronized boolean beginOutage(Runnable end) {
         outages++;
         boolean wasRunning = controls.process().isPresent();
-        controls.kill();
+        end.run();
         return wasRunning;
     }
 

@@ -63,7 +63,7 @@ public final class Judgement {
 
     private static Fault.Effect effectOf(FaultSpec fault) {
         return switch (fault.action()) {
-            case PAUSE, CRASH, WIPE -> Fault.Effect.DOWN;
+            case PAUSE, CRASH, WIPE, RESTART -> Fault.Effect.DOWN;
             case ISOLATE -> Fault.Effect.ISOLATED;
             case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE ->
                 Fault.Effect.MISBEHAVING;

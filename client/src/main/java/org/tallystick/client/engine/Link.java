@@ -125,6 +125,10 @@ final class Link implements Network.Receiver {
                 route.onStanding(this);
                 return;
             }
+            if (message instanceof ToClient.Leaving) {
+                route.onLeaving(this);
+                return;
+            }
             InvalidProofException.check(standing != null, "it did not begin by stating its standing");
             Question question = open.isEmpty() ? null : open.remove(idOf(message));
             if (question == null) {

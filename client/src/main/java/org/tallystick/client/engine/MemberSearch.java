@@ -71,6 +71,13 @@ final class MemberSearch {
         tryNext();
     }
 
+    /** In a rolling restart a client moves again and again, and that is no sign of trouble everywhere. */
+    void hurry() {
+        if (!isTroubleEverywhere()) {
+            tries = 0;
+        }
+    }
+
     /** By how much to stretch the time that a member is given. Liars alone cannot fail so many tries. */
     int patienceFactor() {
         return isTroubleEverywhere() ? PATIENCE_FACTOR_AFTER_OUTAGE : 1;

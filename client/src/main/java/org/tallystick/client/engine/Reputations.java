@@ -50,7 +50,7 @@ final class Reputations {
 
     private static long durationOf(Reason reason) {
         return switch (reason) {
-            case DOWN, FROZEN, CATCHING_UP, CUT_OFF, RETURNING_HOME -> OUTAGE_MICROS;
+            case DOWN, FROZEN, CATCHING_UP, CUT_OFF, STOPPING, RETURNING_HOME -> OUTAGE_MICROS;
             case SLOW, STALE, CANNOT_SERVE, DISK_FULL -> SUSPICION_MICROS;
             case LYING -> LIE_MICROS;
         };

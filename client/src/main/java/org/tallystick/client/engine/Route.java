@@ -22,7 +22,7 @@ import org.tallystick.ledger.wire.ToClient;
 final class Route {
     private record Suspicion(Object accuser, Reason reason, String detail) {
         boolean sparesReaders() {
-            return reason == Reason.SLOW || reason == Reason.DISK_FULL;
+            return reason == Reason.SLOW || reason == Reason.DISK_FULL || reason == Reason.STOPPING;
         }
     }
 
@@ -231,6 +231,22 @@ final class Route {
             wake();
         } else {
             search.onAnswer(link);
+        }
+    }
+
+    /** A link that is being waited on stays in use until another member has answered, so nothing is held up. */
+    void onLeaving(Link link) {
+        if (context.options.homeOnly()) {
+            return;
+        }
+        String detail = "its node is about to stop";
+        if (uses(link) && isWaitedOn()) {
+            if (suspicion == null) {
+                search.hurry();
+            }
+            suspect(link, Reason.STOPPING, detail);
+        } else {
+            link.fail(Reason.STOPPING, detail);
         }
     }
 

@@ -20,6 +20,8 @@ public record MemberChange(int group, int member, String memberName, Reason reas
         CANNOT_SERVE,
         /** It says that its disk is too full to take publishes. */
         DISK_FULL,
+        /** It says that it is about to stop. */
+        STOPPING,
         /** It sent something that fails verification. */
         LYING,
         /** Nothing is wrong with it: the home member is well again. */

@@ -46,7 +46,7 @@ public record Heartbeat(
     }
 
     /**
-     * @param accused bit m is set if the sender thinks that member m should lead nothing
+     * @param accused bit m is set if the sender thinks that member m should lead nothing. Its own bit means that it is stopping
      * @param rejectsYou true if it has lately had a message from the receiver that no honest node sends
      * @param syncingMicros for how long the sender's present sync has been under way
      * @param clockMicros the sender's monotonic time

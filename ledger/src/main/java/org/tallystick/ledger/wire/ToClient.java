@@ -211,6 +211,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** The node will stop within seconds, and serves as usual until then. On a new connection it comes first. */
+    record Leaving() implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(17);
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()));
@@ -231,6 +239,7 @@ public sealed interface ToClient extends Encodable {
                         in.i64(), in.u32(), in.optional(CertifiedCheckpoint::read), in.optional(InclusionProof::read));
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new Expired(SequenceProof.read(in));
+            case 17 -> new Leaving();
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

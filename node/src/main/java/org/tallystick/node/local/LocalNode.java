@@ -17,7 +17,8 @@ import org.tallystick.transport.config.KeyFile;
 
 /** One member's node on this machine, through all its restarts. Thread-safe. */
 public final class LocalNode {
-    private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(40);
+    private static final int EXIT_ON_SIGTERM = 143;
     private static final int LOG_TAIL_LINES = 15;
 
     private final ExchangeFolder folder;
@@ -25,6 +26,7 @@ public final class LocalNode {
     private final List<String> unexpectedExits = new ArrayList<>();
     private Launch launch;
     private @Nullable TiedProcess running;
+    private @Nullable TiedProcess asked;
 
     LocalNode(ExchangeFolder folder, int member, Launch launch) {
         this.folder = folder;
@@ -56,6 +58,14 @@ public final class LocalNode {
                     how.command(folder.configFile(member), temporary, folder.size()), folder.logFile(member));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the node of " + name(), e);
+        }
+    }
+
+    /** SIGTERM, without waiting. */
+    public synchronized void askToStop() {
+        if (running != null) {
+            asked = running;
+            running.askToStop();
         }
     }
 
@@ -102,6 +112,12 @@ public final class LocalNode {
 
     /** True also while it is paused. */
     public synchronized boolean isRunning() {
+        if (running != null
+                && running.equals(asked)
+                && !running.process().isAlive()
+                && running.process().exitValue() == EXIT_ON_SIGTERM) {
+            running = null;
+        }
         if (running != null && !running.process().isAlive()) {
             unexpectedExits.add("The node of " + name() + " ended with code "
                     + running.process().exitValue() + ". The end of " + folder.logFile(member) + ":\n" + logTail());

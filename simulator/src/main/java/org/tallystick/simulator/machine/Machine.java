@@ -42,7 +42,11 @@ public final class Machine {
         stage.network().add(this);
     }
 
+    /** Like an operator out of patience, it first ends a process that is still handing over. */
     public void start() {
+        if (process != null && process.isLeaving()) {
+            exit();
+        }
         if (process == null) {
             if (hasRun) {
                 world.record(Milestone.RESTART, this);
@@ -55,6 +59,21 @@ public final class Machine {
     /** Like kill -9: what was written but not synced is still in the operating system's cache. */
     public void kill() {
         stop(Fault.PROCESS_KILLED);
+    }
+
+    /** Like SIGTERM. The process ends by itself, a little later. */
+    public void askToStop() {
+        if (process != null) {
+            world.record(Fault.GRACEFUL_STOP, this);
+            process.leave(this::exit);
+        }
+    }
+
+    private void exit() {
+        world.trace(this, () -> "exits");
+        Objects.requireNonNull(process).die(true);
+        process = null;
+        drives.crash(false);
     }
 
     public void cutPower() {

@@ -30,6 +30,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Departure;
 import org.tallystick.serving.DoorSizes;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
@@ -70,6 +71,7 @@ final class NodeProcess implements ServingEffects {
     private Standing standing = Standing.CATCHING_UP;
     private boolean isAlive = true;
     private boolean isPaused;
+    private boolean isLeaving;
 
     NodeProcess(Stage stage, Machine machine) {
         this.stage = stage;
@@ -129,6 +131,24 @@ final class NodeProcess implements ServingEffects {
         while (!isPaused && !frozen.isEmpty()) {
             run(frozen.removeFirst());
         }
+    }
+
+    void leave(Runnable exit) {
+        if (!isLeaving) {
+            isLeaving = true;
+            after(0, () -> depart(new Departure(serving), exit));
+        }
+    }
+
+    private void depart(Departure departure, Runnable exit) {
+        give(() -> {
+            boolean isOver = departure.isOver(replica, machine.clock().monotonicMicros());
+            after(Departure.STEP_MICROS, isOver ? exit : () -> depart(departure, exit));
+        });
+    }
+
+    boolean isLeaving() {
+        return isLeaving;
     }
 
     void die(boolean closesConnections) {

@@ -15,6 +15,7 @@ public enum Fault {
     FULL_DISK,
     CLOCK_SKEW,
     CLOCK_JUMP,
+    GRACEFUL_STOP,
     PROCESS_KILLED,
     POWER_LOSS,
     POWER_LOSS_EVERYWHERE,

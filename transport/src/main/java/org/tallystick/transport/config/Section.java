@@ -1,6 +1,7 @@
 package org.tallystick.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -91,7 +92,11 @@ public final class Section {
 
     /** A relative path starts from the file's own folder. */
     public Path path(String name) {
-        return JsonFile.folderOf(file).resolve(text(name)).normalize();
+        try {
+            return JsonFile.folderOf(file).resolve(text(name)).normalize();
+        } catch (InvalidPathException e) {
+            throw wrong(name, "must be a path");
+        }
     }
 
     /** The number of the member whom the setting names. */

@@ -1,0 +1,220 @@
+package org.tallystick.acceptance.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.local.FreePorts;
+
+/** Four organizations follow docs/deploy.md word for word, from the release archive. Each machine is a folder. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class DeployGuideTest {
+    private static final List<String> MEMBERS = List.of("customs", "bank", "port", "line");
+    private static final String VOLUNTEER = "customs";
+    private static final String FINGERPRINT = "Fingerprint: ";
+
+    private final Map<String, Map<String, String>> variables = new HashMap<>();
+    private final List<TallyProcess> nodes = new ArrayList<>();
+    private Path root = Path.of("");
+    private String lastOutput = "";
+
+    @BeforeAll
+    void followTheGuide(@TempDir Path folder) throws IOException {
+        root = folder;
+        var build = TallyProcess.ROOT.resolve("tools/release") + " . && tar -xzf tallystick-*.tar.gz && rm *.tar.gz";
+        TallyProcess.start(root, Map.of(), List.of("bash", "-ec", build))
+                .finish()
+                .succeeded();
+        for (String member : MEMBERS) {
+            var own = new HashMap<String, String>();
+            own.put("PATH", root.resolve("tallystick/bin") + ":/usr/bin:/bin");
+            own.put("TALLY_JAVA_HOME", System.getProperty("java.home"));
+            own.put("TALLY_JAVA_OPTS", "-Xms256m -Xmn128m -Xmx512m -XX:TieredStopAtLevel=1");
+            own.put("MEMBER", member);
+            own.put("HOST", "127.0.0.1");
+            own.put("PEER_PORT", Integer.toString(FreePorts.next().port()));
+            own.put("CLIENT_PORT", Integer.toString(FreePorts.next().port()));
+            variables.put(member, own);
+        }
+        for (Guide.Block block : Guide.blocks()) {
+            follow(block);
+        }
+    }
+
+    @AfterAll
+    void stopTheNodes() {
+        try {
+            for (TallyProcess node : nodes) {
+                Result result = node.stop();
+                assertThat(result.exitCode()).isEqualTo(143);
+                assertThat(result.err()).contains("Stopped cleanly.");
+            }
+        } finally {
+            nodes.forEach(TallyProcess::close);
+        }
+    }
+
+    private void follow(Guide.Block block) throws IOException {
+        List<String> members = membersAt(block.place(), VOLUNTEER);
+        var running = new ArrayList<TallyProcess>();
+        for (String member : members) {
+            running.add(
+                    start(member, block.place().machine(), (block.keepsRunning() ? "exec " : "") + block.commands()));
+        }
+        if (block.keepsRunning()) {
+            nodes.addAll(running);
+            running.forEach(node -> node.awaitOutput("This node is current"));
+            return;
+        }
+        for (int i = 0; i < members.size(); i++) {
+            lastOutput = running.get(i).finish().succeeded().out();
+            if (lastOutput.contains(FINGERPRINT)) {
+                // Each member signs the fingerprint that another has told it.
+                variablesOf(MEMBERS.get((i + 1) % MEMBERS.size()))
+                        .put("FINGERPRINT", lastOutput.split(FINGERPRINT, -1)[1].strip());
+            }
+        }
+        for (String member : members) {
+            for (Guide.Parcel parcel : block.parcels()) {
+                send(member, machine(member, block.place().machine()), parcel);
+            }
+        }
+    }
+
+    private void send(String sender, Path from, Guide.Parcel parcel) throws IOException {
+        String name = parcel.file().replace("$MEMBER", sender);
+        assertThat(from.resolve(name)).content().doesNotContain("Secret");
+        for (String member : membersAt(parcel.to(), sender)) {
+            Files.copy(
+                    from.resolve(name), machine(member, parcel.to().machine()).resolve(name), REPLACE_EXISTING);
+        }
+    }
+
+    private static List<String> membersAt(Guide.Place place, String self) {
+        return switch (place.whose()) {
+            case "each" -> MEMBERS;
+            case "your" -> List.of(self);
+            default -> List.of(VOLUNTEER);
+        };
+    }
+
+    private Map<String, String> variablesOf(String member) {
+        return Objects.requireNonNull(variables.get(member));
+    }
+
+    private Path machine(String member, String kind) throws IOException {
+        return Files.createDirectories(root.resolve(member).resolve(kind));
+    }
+
+    private TallyProcess start(String member, String kind, String commands) throws IOException {
+        return TallyProcess.start(
+                machine(member, kind), variablesOf(member), List.of("bash", "-eu", "-o", "pipefail", "-c", commands));
+    }
+
+    private Result run(String member, String kind, String commands) throws IOException {
+        return start(member, kind, commands).finish();
+    }
+
+    @Test
+    void theAppReadsBackWhatItPublished() {
+        assertThat(nodes).hasSize(MEMBERS.size());
+        assertThat(lastOutput).contains("Release container 4711", "customs/trade-finance");
+    }
+
+    @Test
+    void secretsStayWhereTheyWereMadeAndOnlyTheirOwnerCanReadThem() throws IOException {
+        var secrets = new ArrayList<String>();
+        for (String kind : List.of("office", "node", "app")) {
+            try (Stream<Path> files = Files.list(machine(VOLUNTEER, kind))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (Files.readString(file).contains("Secret\"")) {
+                        secrets.add(kind + "/" + file.getFileName());
+                        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                                .isEqualTo("rw-------");
+                    }
+                }
+            }
+        }
+        assertThat(secrets)
+                .containsExactlyInAnyOrder(
+                        "office/authority.key", "node/node.key", "app/app.key", "app/trade-finance.profile");
+        run(VOLUNTEER, "office", "tally keys authority").failedSaying("authority.key already exists");
+    }
+
+    @Test
+    void theReleaseHoldsAllThatItNeedsAndNoTestCode() throws IOException {
+        try (Stream<Path> files = Files.walk(root.resolve("tallystick"))) {
+            assertThat(files)
+                    .noneMatch(Files::isSymbolicLink)
+                    .map(file -> file.getFileName().toString())
+                    .noneMatch(name -> name.matches("tallystick-(adversary|simulator|bench|checker).*"));
+        }
+        run("bank", "office", "tally bench").failedSaying("checkout");
+    }
+
+    @Test
+    void anAssemblerWhoSwapsAMembersNodeGetsNoSignatureFromIt() throws IOException {
+        String swap = """
+                mkdir swapped && cp customs.member port.member line.member swapped && cd swapped
+                tally keys node --peer-address a:1 --client-address a:2
+                sed "s/\\"signingKey.*/$(grep signingKey node.pub)/" ../bank.member > bank.member
+                tally roster assemble tidewater *.member --out ../../../bank/office/swapped.json""";
+        run(VOLUNTEER, "office", swap).succeeded();
+
+        String sign = "tally roster sign swapped.json --mine bank.member --authority authority.key --out second";
+        run("bank", "office", "tally roster inspect swapped.json --mine bank.member")
+                .failedSaying("misstates bank", "other keys");
+        run("bank", "office", sign + " --fingerprint $FINGERPRINT").failedSaying("does not have that fingerprint");
+        run("bank", "office", sign + " --fingerprint $(tally roster inspect swapped.json | tail -n 1 | cut -d' ' -f2)")
+                .failedSaying("misstates bank");
+        assertThat(machine("bank", "office").resolve("second")).doesNotExist();
+    }
+
+    @Test
+    void aRosterCannotBeSealedOrRunWithoutEverySignature() throws IOException {
+        run(VOLUNTEER, "office", "tally roster seal draft.json {customs,bank,port,port}.signature --out short.json")
+                .failedSaying("Still missing: line.");
+
+        Result node = run(
+                "port",
+                "node",
+                "sed s,roster.json,../office/draft.json, node.json > early.json; tally node early.json");
+        assertThat(node.failedSaying("has not been signed by").exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void aConfigurationCanBeCheckedWhileItsNodeRuns() throws IOException {
+        assertThat(run("line", "node", "tally node --check node.json")
+                        .succeeded()
+                        .out())
+                .contains("line, group 0", "signed by all 4");
+        run("line", "node", "sed 's/\"data\":/\"date\": 1, &/' node.json > typo.json; tally node --check typo.json")
+                .failedSaying("\"date\" is not a setting");
+    }
+
+    @Test
+    void systemdAcceptsTheUnit() throws IOException {
+        assumeTrue(run("bank", "node", "command -v systemd-analyze").exitCode() == 0, "there is no systemd here");
+        String verify = """
+                sed "s,/opt/tallystick,$(cd ../../tallystick && pwd)," ../../tallystick/deploy/tallystick@.service > tallystick@.service
+                systemd-analyze verify ./tallystick@.service""";
+
+        assertThat(run("bank", "node", verify).succeeded().err()).doesNotContain("tallystick");
+    }
+}

@@ -1,0 +1,40 @@
+package org.tallystick.acceptance.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.Fault;
+import org.tallystick.checker.Verdict;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.node.local.LocalNode;
+
+/** How long messages take meanwhile is the simulator's to check, whose times are the same on any machine. */
+class RollingRestartTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void allSevenRestartInTurnUnderLoadAndEachHandsOverFirst() throws Exception {
+        try (var trial = Trial.ofSeven(folder)) {
+            try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
+                load.awaitProgress();
+                for (int member = 0; member < trial.members; member++) {
+                    LocalNode node = trial.exchange.local().node(member);
+                    trial.during(
+                            trial.begin(Fault.RESTART, member),
+                            () -> Wait.until(() -> node.name() + " had stopped", () -> !node.isRunning()));
+                    assertThat(node.log()).contains("leads no partition", "Stopped cleanly.");
+                    trial.awaitCurrent(member);
+                    load.awaitProgress();
+                }
+            }
+
+            assertThat(trial.memberChanges()).extracting(MemberChange::reason).contains(MemberChange.Reason.STOPPING);
+            Verdict verdict = trial.judge();
+            assertThat(verdict.acknowledged()).isEqualTo(verdict.sent());
+        }
+    }
+}

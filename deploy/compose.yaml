@@ -1,0 +1,29 @@
+# UNTESTED: this has never been run. One member's node, from an unpacked release:
+#
+#   TALLY_CONFIG=/path/to/folder docker compose -f deploy/compose.yaml up -d
+#
+# That folder holds roster.json, node.key (owned by user 7100) and a node.json with
+#   "data": "/var/lib/tallystick/data", "peerListen": "0.0.0.0:7100", "clientListen": "0.0.0.0:7200"
+name: tallystick
+services:
+  node:
+    build:
+      context: ..
+      dockerfile: deploy/Dockerfile
+    image: tallystick
+    restart: unless-stopped
+    # Longer than "handOverSeconds". The default of 10 s is not.
+    stop_grace_period: 60s
+    environment:
+      TALLY_JAVA_OPTS: ${TALLY_JAVA_OPTS:-}
+    ports:
+      - "${TALLY_PEER_PORT:-7100}:7100"
+      - "${TALLY_CLIENT_PORT:-7200}:7200"
+    volumes:
+      - ${TALLY_CONFIG:?the folder that holds node.json}:/etc/tallystick:ro
+      - data:/var/lib/tallystick
+    ulimits:
+      nofile: 131072
+    cap_drop: [ALL]
+volumes:
+  data:
