@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -115,9 +116,8 @@ final class MemoryGroup {
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
-                host.replica.onSubmission(host.inspector
-                        .inspect(new Submission(slice, Admission.of(credential, tagKeys, slice)), false)
-                        .orElseThrow());
+                host.replica.onSubmission(
+                        host.inspect(new Submission(slice, Admission.of(credential, tagKeys, slice))));
             }
         });
     }
@@ -236,7 +236,10 @@ final class MemoryGroup {
         }
 
         Authentic inspect(Submission slice) {
-            return inspector.inspect(slice, false).orElseThrow();
+            if (inspector.inspect(slice, false) instanceof Authentic authentic) {
+                return authentic;
+            }
+            throw new NoSuchElementException("The slice was declined");
         }
 
         /** Signs a statement that the replica never made, and sends it to its peers. */
