@@ -115,7 +115,7 @@ class StartupTest {
     void everySettingIsDocumented() throws IOException {
         configure("\"unknown\": 1");
         String error =
-                catchThrowable(() -> NodeConfig.read(files.configFile(0))).getMessage();
+                catchThrowable(() -> NodeConfig.read(files.configFile(0))).toString();
         String[] settings = error.replaceAll(".*The settings are |\\.$", "").split(", ", -1);
 
         assertThat(settings).contains("roster", "handOverSeconds");
