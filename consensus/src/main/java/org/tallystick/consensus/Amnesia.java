@@ -69,6 +69,7 @@ final class Amnesia {
         wasFound = true;
         isPresent = true;
         context.outbox.record(new JournalRecord.Amnesia(true));
+        partitions.mayLackGovernance = !context.seat.ordersGovernance();
         for (Partition partition : partitions.all()) {
             partition.hasForgotten = true;
             partition.mayPropose = false;
@@ -104,7 +105,7 @@ final class Amnesia {
         }
         List<Partition> all = partitions.all();
         var due = new ArrayList<Integer>();
-        boolean isDone = true;
+        boolean isDone = !partitions.mayLackGovernance;
         for (int i = 0; i < all.size() && due.size() < REJOINS_PER_STEP; i++) {
             Partition partition = all.get(cursor);
             cursor = (cursor + 1) % all.size();

@@ -23,6 +23,9 @@ final class Context {
     /** False until enough peers have said that this disk is not an old one. */
     boolean isDiskVouchedFor;
 
+    /** The replica says nothing in a partition that was created above this height: see {@link GovernanceFollower}. */
+    long sharedGovernanceHeight;
+
     DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** When this node last became current. No delay from before then is held against anyone. */
@@ -37,6 +40,7 @@ final class Context {
         this.seat = seat;
         this.tuning = tuning;
         this.boot = boot;
+        this.sharedGovernanceHeight = seat.ordersGovernance() ? Long.MAX_VALUE : 0;
         this.effects = effects;
         this.pace = new Pace(tuning.paceMicros());
         this.outbox = new Outbox(pace, boot, counter, effects);

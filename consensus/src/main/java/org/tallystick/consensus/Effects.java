@@ -19,6 +19,12 @@ public interface Effects {
     /** Sends to every other member. */
     void broadcast(PeerMessage message);
 
+    /**
+     * Asks this member's node in the parent group for more of the governance log. The answer goes to {@link
+     * Replica#onGovernance}. Either may be dropped. Never called in group 0.
+     */
+    void askParent(int member, long afterHeight);
+
     /** Has the notary seal this, then calls {@link Replica#onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.governance.Catalog;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 final class Heartbeats {
@@ -27,6 +28,10 @@ final class Heartbeats {
 
     void announce(Partition partition) {
         certified.set(partition.id, partition.certifiedHeight());
+    }
+
+    void announceGovernance(long height) {
+        certified.set(Catalog.GOVERNANCE_PARTITION, height);
     }
 
     /** With nothing new to say, a few per silence are enough. */

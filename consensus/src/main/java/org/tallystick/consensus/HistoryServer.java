@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
@@ -51,6 +53,11 @@ public final class HistoryServer {
             }
         }
         return new HistoryReply(query.id(), ranges, starts);
+    }
+
+    /** For a node of a child group, which gets nothing but the governance log. */
+    public Optional<HistoryReply> governanceAfter(long height) {
+        return read(Catalog.GOVERNANCE_PARTITION, height).map(part -> new HistoryReply(0, List.of(part.range())));
     }
 
     private Optional<Part> read(int partition, long afterHeight) {

@@ -31,6 +31,7 @@ final class Outbox {
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
     private List<JournalRecord> records = new ArrayList<>();
     private long counter;
+    private long flushesDone;
     private long waitingBytes;
     private long flushingBytes;
     private boolean isFlushing;
@@ -85,7 +86,17 @@ final class Outbox {
         return isFlushing ? now - flushStartedAt : 0;
     }
 
+    long flushesDone() {
+        return flushesDone;
+    }
+
+    /** What {@link #flushesDone} will be once all that has been recorded so far is on the disk. */
+    long flushOfLatestRecord() {
+        return flushesDone + (isFlushing ? 2 : 1);
+    }
+
     void onFlushed() {
+        flushesDone++;
         isFlushing = false;
         flushingBytes = 0;
     }

@@ -144,7 +144,7 @@ final class Partition {
     }
 
     boolean maySpeak() {
-        return context.isDiskVouchedFor && !hasForgotten;
+        return context.isDiskVouchedFor && !hasForgotten && createdAt <= context.sharedGovernanceHeight;
     }
 
     boolean mayVoteIn(long voteView) {

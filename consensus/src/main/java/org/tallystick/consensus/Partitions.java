@@ -12,6 +12,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 
 /** The partitions that this node hosts, as the governance log has created them. */
 final class Partitions {
@@ -24,17 +25,23 @@ final class Partitions {
     private final Catalog catalog;
     private final Int2ObjectHashMap<Partition> byId = new Int2ObjectHashMap<>();
     private final List<Partition> all = new ArrayList<>();
-    private final Partition governance;
+    /** Null in a group that only follows the log, so that no message can make it vote there. */
+    private final @Nullable Partition governance;
+
     private final ArrayDeque<Learned> recentGovernance = new ArrayDeque<>();
     private long settledGovernanceHeight;
+    /** In a following group: true while a partition that is new to this replica may be one that it once voted in. */
+    boolean mayLackGovernance;
 
     Partitions(Context context, RecoveredState recovered) {
         this.context = context;
         catalog = new Catalog(context.seat.roster());
         var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
-        governance = add(Catalog.GOVERNANCE_PARTITION, 0, stored);
-        governance.mayPropose = recovered.counter() == 0 && governance.leader() == context.self();
+        governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
+        if (governance != null) {
+            governance.mayPropose = recovered.counter() == 0 && governance.leader() == context.self();
+        }
         recovered.governance().forEach(batch -> create(batch, stored));
     }
 
@@ -51,6 +58,15 @@ final class Partitions {
         return catalog.head().height();
     }
 
+    ChainHead governanceHead() {
+        return catalog.head();
+    }
+
+    /** The governance height for a new batch. One that its voters still lack would hold the batch up. */
+    long governanceHeightToPropose() {
+        return Math.min(governanceHeight(), context.sharedGovernanceHeight);
+    }
+
     /** The lowest governance height that this replica accepts in a new batch. */
     long minGovernanceHeight() {
         while (!recentGovernance.isEmpty()
@@ -64,7 +80,7 @@ final class Partitions {
         recentGovernance.add(new Learned(context.now, batch.height()));
         for (Partition partition : create(batch, Map.of())) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
-            partition.hasForgotten = governance.hasForgotten;
+            partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
             partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
         }
     }

@@ -49,6 +49,8 @@ final class Peer {
     boolean isSurveyed;
 
     boolean wantsSurvey;
+    /** In a following group: how much of the governance log it says that it has on its disk. */
+    long governanceHeight;
     /** What it held when contact began and this replica still lacks. Null until it has said. */
     @Nullable
     List<Height> head;
@@ -84,6 +86,7 @@ final class Peer {
     void loseTouch(long now) {
         backInTouchAt = now;
         isSurveyed = false;
+        governanceHeight = 0;
         head = null;
         claims.clear();
     }

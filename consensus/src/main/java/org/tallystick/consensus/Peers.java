@@ -174,7 +174,7 @@ final class Peers {
     }
 
     /** The value that {@code rank} of the other members reach. */
-    private long highest(int rank, ToLongFunction<Peer> measure) {
+    long highest(int rank, ToLongFunction<Peer> measure) {
         long[] values = new long[others.size()];
         for (int i = 0; i < values.length; i++) {
             values[i] = measure.applyAsLong(others.get(i));

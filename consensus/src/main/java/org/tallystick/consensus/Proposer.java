@@ -133,7 +133,7 @@ final class Proposer {
                             seat.groupId(),
                             seat.roster().epoch(),
                             context.wallMillis,
-                            partitions.governanceHeight(),
+                            partitions.governanceHeightToPropose(),
                             checkpoint),
                     List.of());
         }
@@ -152,7 +152,7 @@ final class Proposer {
                 seat.groupId(),
                 seat.roster().epoch(),
                 context.wallMillis,
-                partitions.governanceHeight(),
+                partitions.governanceHeightToPropose(),
                 List.of(slices));
         return new Proposal.Entry(partition.view(), batch, List.of(admissions));
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
@@ -57,6 +58,9 @@ public final class Replica {
     private final Amnesia amnesia;
     private final Rejoins rejoins;
     private final Doubts doubts;
+    /** Null in group 0. */
+    private final @Nullable GovernanceFollower follower;
+
     private long tickedAt = Context.NEVER;
     private long nextHeartbeatAt = Context.NEVER;
     private long governanceFollowedUp;
@@ -73,6 +77,7 @@ public final class Replica {
         heartbeats = new Heartbeats(context, heights, peers);
         partitions.all().forEach(heartbeats::announce);
 
+        follower = seat.ordersGovernance() ? null : new GovernanceFollower(context, partitions, peers, heartbeats);
         relays = new Relays(context);
         requests = new Requests(context, partitions, patience, relays);
         settlement = new Settlement(context, partitions, requests, heartbeats);
@@ -149,7 +154,24 @@ public final class Replica {
                 in(chain.proof().leaf().partition(), partition -> viewStarts.onLockChain(partition, chain));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
-            case HistoryReply reply -> catchUp.onReply(peer, reply);
+            case HistoryReply reply -> {
+                follow(reply);
+                catchUp.onReply(peer, reply);
+            }
+        }
+    }
+
+    /** An answer to {@link Effects#askParent}. */
+    public void onGovernance(Inspected inspected) {
+        if (inspected.message() instanceof HistoryReply reply) {
+            follow(reply);
+        }
+    }
+
+    private void follow(HistoryReply reply) {
+        if (follower != null) {
+            follower.onReply(reply);
+            followUpGovernance();
         }
     }
 
@@ -161,6 +183,9 @@ public final class Replica {
     /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
     public void onFlushed(List<Envelope> envelopes) {
         context.outbox.onFlushed();
+        if (follower != null) {
+            follower.onFlushed();
+        }
         envelopes.forEach(this::onEnvelope);
     }
 
@@ -197,6 +222,9 @@ public final class Replica {
             amnesia.onSurvey(peer.member, survey);
         }
         catchUp.onHeights(peer, heartbeat.heights(), heartbeat.survey() != null);
+        if (follower != null) {
+            follower.onHeights(peer, heartbeat.heights());
+        }
     }
 
     /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
@@ -249,6 +277,9 @@ public final class Replica {
             checkpoints.tick();
             rounds.expire(context.now);
             rounds.forEach(viewStarts::askForMissedStarts);
+            if (follower != null) {
+                follower.step();
+            }
             amnesia.step();
             rejoins.step();
             handBack.step();
@@ -268,11 +299,15 @@ public final class Replica {
             }
             proposer.consider(partition);
             deadlines.watch(partition);
-            if (governanceFollowedUp != partitions.governanceHeight()) {
-                governanceFollowedUp = partitions.governanceHeight();
-                ordering.retryAll();
-                requests.retryEarly();
-            }
+            followUpGovernance();
+        }
+    }
+
+    private void followUpGovernance() {
+        if (governanceFollowedUp != partitions.governanceHeight()) {
+            governanceFollowedUp = partitions.governanceHeight();
+            ordering.retryAll();
+            requests.retryEarly();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 
@@ -7,6 +8,11 @@ import org.tallystick.ledger.roster.Roster;
 public record Seat(Roster roster, int groupId, int member) {
     public Group group() {
         return roster.group(groupId);
+    }
+
+    /** False in the groups that only follow the governance log. */
+    public boolean ordersGovernance() {
+        return groupId == GroupTree.ROOT;
     }
 
     public int size() {

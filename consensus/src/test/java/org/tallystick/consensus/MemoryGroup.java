@@ -298,6 +298,11 @@ final class MemoryGroup {
         }
 
         @Override
+        public void askParent(int member, long afterHeight) {
+            throw new AssertionError("group 0 has no parent");
+        }
+
+        @Override
         public void serveHistory(int to, HistoryQuery query) {
             var ranges = new ArrayList<CertifiedRange>();
             for (Height after : query.after()) {

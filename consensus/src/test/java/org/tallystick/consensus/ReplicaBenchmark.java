@@ -196,6 +196,11 @@ final class ReplicaBenchmark {
         }
 
         @Override
+        public void askParent(int member, long afterHeight) {
+            throw new AssertionError("group 0 has no parent");
+        }
+
+        @Override
         public void serveHistory(int to, HistoryQuery query) {}
 
         @Override

@@ -18,8 +18,10 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
+import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.upkeep.RebuildProgress;
@@ -123,21 +125,31 @@ public final class Node implements AutoCloseable {
         DiskThread disk =
                 own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
         Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
-        PeerReads peerReads =
-                own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
+        var history = new HistoryServer(store, readers::onDamage);
+        PeerReads peerReads = own(new PeerReads(seat.size(), history, peers), PeerReads::close);
+        ChildLinks children = own(new ChildLinks(history, statistics), ChildLinks::close);
+        var parents = new ParentLinks(seat, self, inspector, peerLoops, replicaThread.newInbox(), statistics);
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         var scrubber = new Scrubber(
                 seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
         var inbound = new InboundPeers(
-                seat, inspector, peerLoops, outbound, replicaThread, scrubber::onReply, wiring::fromPeers, statistics);
+                seat,
+                inspector,
+                peerLoops,
+                outbound,
+                children,
+                replicaThread,
+                scrubber::onReply,
+                wiring::fromPeers,
+                statistics);
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(peers, disk, peerReads, serving);
+        var effects = new NodeEffects(peers, parents, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));

@@ -6,6 +6,7 @@ import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
@@ -13,7 +14,8 @@ import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Serving serving) implements ServingEffects {
+record NodeEffects(PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+        implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
     @Override
@@ -24,6 +26,11 @@ record NodeEffects(PeerSender peers, DiskThread disk, PeerReads peerReads, Servi
     @Override
     public void broadcast(PeerMessage message) {
         peers.broadcast(message);
+    }
+
+    @Override
+    public void askParent(int member, long afterHeight) {
+        parents.ask(member, afterHeight);
     }
 
     @Override

@@ -57,9 +57,7 @@ public final class Serving {
         groupId = seat.groupId();
         this.host = host;
         catalog = new Catalog(seat.roster());
-        if (groupId == 0) {
-            heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        }
+        heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(heights::add));
         for (RecoveredPartition partition : recovered.partitions()) {
             if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {

@@ -28,6 +28,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--threads", description = "Default: one for each core.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
+    private int groups = 1;
+
     @Option(names = "--trace", description = "Print all that happens. For one seed.")
     private boolean traces;
 
@@ -43,9 +46,10 @@ public final class Main implements Callable<Integer> {
         var range = SEEDS.matcher(seeds);
         long first = range.matches() ? Long.parseLong(range.group(1)) : 0;
         long last = !range.matches() ? -1 : range.group(2) == null ? first : Long.parseLong(range.group(2));
-        if (last < first || threads < 1 || (traces && last > first)) {
-            System.err.println("Give one seed or a rising range, such as 42 or 1..10000, and at least one thread."
-                    + " --trace takes one seed.");
+        if (last < first || threads < 1 || groups < 1 || (traces && last > first)) {
+            System.err.println(
+                    "Give one seed or a rising range, such as 42 or 1..10000, and at least one thread and group."
+                            + " --trace takes one seed.");
             return 2;
         }
         var scoreboard = new Scoreboard(last - first + 1);
@@ -69,7 +73,7 @@ public final class Main implements Callable<Integer> {
 
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(seed, traces ? System.out::println : null);
+            return Simulation.run(seed, groups, traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

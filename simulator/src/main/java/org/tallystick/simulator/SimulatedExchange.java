@@ -44,15 +44,39 @@ public final class SimulatedExchange {
     private final Stage stage;
     private final World world;
     private final Conspiracy conspiracy;
-    private final List<App> apps = new ArrayList<>();
+    private final List<SimulatedExchange> groups;
+    private final List<App> apps;
     private int names;
 
     /** Its machines are not started yet. */
     public SimulatedExchange(World world, int members, Tuning tuning) {
-        this.world = world;
-        stage = Stage.of(world, members, tuning);
+        this(world, members, 1, tuning);
+    }
+
+    /** The verbs about machines concern group 0 here. {@link #group} has the same verbs for the others. */
+    public SimulatedExchange(World world, int members, int groupCount, Tuning tuning) {
+        this(Stage.of(world, members, groupCount, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
+        groups.add(this);
+        while (groups.size() < groupCount) {
+            groups.add(new SimulatedExchange(stage.group(groups.size()), groups, apps));
+        }
+    }
+
+    private SimulatedExchange(Stage stage, List<SimulatedExchange> groups, List<App> apps) {
+        this.world = stage.world();
+        this.stage = stage;
+        this.groups = groups;
+        this.apps = apps;
         conspiracy = new Conspiracy(stage);
         stage.founders().members().forEach(member -> new Machine(stage, member));
+    }
+
+    public SimulatedExchange group(int group) {
+        return groups.get(group);
+    }
+
+    public List<SimulatedExchange> groups() {
+        return Collections.unmodifiableList(groups);
     }
 
     public Stage stage() {
@@ -143,7 +167,7 @@ public final class SimulatedExchange {
     }
 
     private Founders.App newApp(int home, String kind) {
-        return stage.founders().app(home, kind + "-" + names++);
+        return stage.founders().app(home, kind + "-" + group(0).names++);
     }
 
     private <A extends App> A enrolled(A app) {
@@ -200,6 +224,7 @@ public final class SimulatedExchange {
 
     private Optional<String> lagOf(Machine machine) {
         return stage.chronicle().partitions().stream()
+                .filter(stage.auditor()::holds)
                 .filter(partition -> machine.height(partition)
                         < stage.chronicle().log(partition).size())
                 .findFirst()
@@ -234,6 +259,7 @@ public final class SimulatedExchange {
         await(Invariant.EXPIRED_DATA_GOES, () -> {
             Chronicle chronicle = stage.chronicle();
             long allowedBytes = chronicle.partitions().stream()
+                    .filter(stage.auditor()::holds)
                     .flatMap(partition -> chronicle.log(partition).stream().skip(chronicle.trimmedHeights(partition)))
                     .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
                     .sum();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Message;
 import org.tallystick.consensus.Tuning;
@@ -37,20 +38,28 @@ public final class Simulation {
     private final World world;
     private final Dice dice;
     private final SimulatedExchange exchange;
+    private final List<SimulatedExchange> groups;
     private final Founders founders;
     private final Traffic traffic;
 
-    private Simulation(World world) {
+    private Simulation(World world, int groupCount) {
         this.world = world;
         dice = world.dice();
-        exchange = new SimulatedExchange(world, dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)), drawTuning(dice));
+        exchange = new SimulatedExchange(
+                world, dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)), groupCount, drawTuning(dice));
+        groups = exchange.groups();
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, 1, trace);
+    }
+
+    /** Each group has a storm of its own, and the same members lie in all. */
+    public static Outcome run(long seed, int groups, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world);
+        var simulation = new Simulation(world, groups);
         Violation violation = null;
         try {
             simulation.run();
@@ -74,10 +83,11 @@ public final class Simulation {
     }
 
     private void run() {
-        exchange.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND));
+        groups.forEach(group ->
+                group.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND)));
         recruitLiars();
-        exchange.startAll();
-        traffic.addTopic();
+        groups.forEach(SimulatedExchange::startAll);
+        groups.forEach(_ -> traffic.addTopic());
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
         }
@@ -87,28 +97,34 @@ public final class Simulation {
             return;
         }
         if (dice.nextBoolean()) {
-            leaveABareQuorum();
+            groups.forEach(this::leaveABareQuorum);
         }
         exchange.runUntil(traffic::hasAllTopics);
         exchange.runUntilAppsAreDone();
         traffic.publishEverywhere();
         exchange.runUntilAppsAreDone();
-        exchange.startAll();
-        exchange.runUntilCaughtUp(exchange.honest());
+        groups.forEach(SimulatedExchange::startAll);
+        groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         if (dice.chance(0.3)) {
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
                     .forEach(exchange::runUntilExpired);
-            exchange.runUntilSpaceIsFreed();
+            groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
         }
-        List<Machine> rotten = exchange.honest().stream()
-                .filter(machine -> machine.drives().isRotten())
-                .toList();
+        List<Machine> rotten =
+                honestMachines().filter(machine -> machine.drives().isRotten()).toList();
         rotten.forEach(exchange::runUntilMended);
-        if (!rotten.isEmpty() || dice.chance(0.3)) {
-            readFromOneMemberAlone(dice.oneOf(rotten.isEmpty() ? exchange.honest() : rotten));
+        SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().group());
+        List<Machine> mended =
+                rotten.stream().filter(hosts.machines()::contains).toList();
+        if (!mended.isEmpty() || dice.chance(0.3)) {
+            readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
         }
+    }
+
+    private Stream<Machine> honestMachines() {
+        return groups.stream().flatMap(group -> group.honest().stream());
     }
 
     private void recruitLiars() {
@@ -121,28 +137,38 @@ public final class Simulation {
         order.addAll(dice.shuffled(founders.members()));
         for (int member : List.copyOf(order).subList(0, liars)) {
             if (dice.chance(twinChance)) {
-                exchange.addTwinOf(member);
+                groups.forEach(group -> group.addTwinOf(member));
             } else {
-                exchange.conspiracy().recruit(exchange.member(member), lies, eagerness);
+                groups.forEach(group -> group.conspiracy().recruit(group.member(member), lies, eagerness));
                 world.trace(exchange.member(member), () -> "will tell " + lies + " with eagerness " + eagerness);
             }
         }
-        exchange.conspiracy().setLying(false);
+        setLying(false);
+    }
+
+    private void setLying(boolean isLying) {
+        groups.forEach(group -> group.conspiracy().setLying(isLying));
     }
 
     private void weatherTheStorm() {
         long durationMicros = dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
-        var storm = new Storm(exchange, traffic);
-        exchange.conspiracy().setLying(true);
+        List<Storm> storms =
+                groups.stream().map(group -> new Storm(group, traffic)).toList();
+        Storm storm = storms.getFirst();
+        setLying(true);
         pickSides();
         world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), storm::isRaging, this::pickSides);
-        exchange.network().block(this::separatesTwins);
+        separateTwins();
         traffic.flow(durationMicros, storm::isRaging);
-        storm.begin();
+        storms.forEach(Storm::begin);
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);
-        storm.end();
-        exchange.network().block(this::separatesTwins);
+        storms.forEach(Storm::end);
+        separateTwins();
+    }
+
+    private void separateTwins() {
+        groups.forEach(group -> group.network().block(this::separatesTwins));
     }
 
     /** Chooses the liars' victims, and which of each pair of twins each other machine deals with. */
@@ -150,7 +176,7 @@ public final class Simulation {
         List<Integer> honest = dice.shuffled(exchange.stage().auditor().cast().honest());
         List<Integer> victims =
                 honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
-        exchange.conspiracy().targets(victims);
+        groups.forEach(group -> group.conspiracy().targets(victims));
         world.trace("liars", () -> "target " + victims);
     }
 
@@ -162,7 +188,7 @@ public final class Simulation {
     }
 
     private boolean isSecondTwin(Machine machine) {
-        return !exchange.member(machine.member()).equals(machine);
+        return !exchange.group(machine.group()).member(machine.member()).equals(machine);
     }
 
     private boolean hasTwin(Machine machine) {
@@ -175,7 +201,7 @@ public final class Simulation {
     }
 
     private void noteRecoveries() {
-        for (Machine machine : exchange.honest()) {
+        for (Machine machine : honestMachines().toList()) {
             if (machine.drives().isDamaged() && machine.isVoting()) {
                 machine.drives().markRecovered();
             }
@@ -187,28 +213,31 @@ public final class Simulation {
      * while. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
      */
     private boolean awaitAQuorumOfHonestVoters() {
-        BooleanSupplier hasQuorum = () -> exchange.honest().stream()
-                        .filter(machine -> !machine.drives().isDamaged())
-                        .count()
-                >= founders.quorum();
-        exchange.conspiracy().setLying(false);
+        BooleanSupplier hasQuorum = () -> groups.stream()
+                .allMatch(group -> group.honest().stream()
+                                .filter(machine -> !machine.drives().isDamaged())
+                                .count()
+                        >= founders.quorum());
+        setLying(false);
         boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
-        exchange.conspiracy().setLying(true);
+        setLying(true);
         return isOwed;
     }
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */
-    private void leaveABareQuorum() {
-        List<Machine> sound = dice.shuffled(exchange.honest()).stream()
+    private void leaveABareQuorum(SimulatedExchange group) {
+        List<Machine> sound = dice.shuffled(group.honest()).stream()
                 .filter(machine -> !machine.drives().isImpaired())
                 .toList();
-        if (exchange.honest().stream().noneMatch(machine -> machine.drives().mayNeedAWitness())) {
+        if (group.honest().stream().noneMatch(machine -> machine.drives().mayNeedAWitness())) {
             sound.stream().skip(founders.quorum()).forEach(Machine::cutPower);
         }
     }
 
     private void readFromOneMemberAlone(Machine alone) {
-        exchange.machines().stream().filter(machine -> !machine.equals(alone)).forEach(Machine::cutPower);
+        exchange.group(alone.group()).machines().stream()
+                .filter(machine -> !machine.equals(alone))
+                .forEach(Machine::cutPower);
         if (dice.nextBoolean()) {
             alone.cutPower();
             alone.start();

@@ -125,6 +125,15 @@ final class Traffic {
         }
     }
 
+    private int groupOf(int partition) {
+        return topics.stream()
+                .filter(topic -> partition >= topic.firstPartition()
+                        && partition < topic.firstPartition() + topic.partitionCount())
+                .findFirst()
+                .orElseThrow()
+                .group();
+    }
+
     private Topic topicOf(TopicPartition partition) {
         return topics.stream()
                 .filter(topic -> topic.name().equals(partition.topic()))
@@ -155,7 +164,8 @@ final class Traffic {
         anyPartition()
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
-                    RogueApp rogue = exchange.conspiracy().rogueApp();
+                    RogueApp rogue =
+                            exchange.group(groupOf(partition)).conspiracy().rogueApp();
                     if (dice.chance(0.4)) {
                         rogue.publishUnsigned(
                                 dice.nextInt(members),

@@ -58,7 +58,9 @@ public final class ClientEngine {
     /** @param onReleased gets each message's {@link Pending#costBytes} once the engine has let go of it */
     public PublisherEngine newPublisher(PublisherOptions options, IntConsumer onReleased) {
         // Deriving the keys takes as long as dozens of publishes, so the first message should not pay for it.
-        context.tagKeys(0);
+        if (context.roster.groups().size() == 1) {
+            context.tagKeys(0);
+        }
         return new PublisherEngine(context, routes, topics, options, onReleased);
     }
 

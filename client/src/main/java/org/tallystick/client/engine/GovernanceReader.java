@@ -10,6 +10,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
@@ -32,7 +33,9 @@ final class GovernanceReader implements Traffic {
         ONE_MEMBER,
         /** Those members that answer, however few. */
         BEST_EFFORT,
-        QUORUM
+        QUORUM,
+        /** Nothing is enough: it waits for its goal or its deadline. */
+        NONE
     }
 
     interface Outcome {
@@ -131,7 +134,9 @@ final class GovernanceReader implements Traffic {
         } else if (isCaughtUp) {
             progressAtMicros = context.now();
             route.withdraw(this);
-            survey();
+            if (route.group == GroupTree.ROOT) {
+                survey();
+            }
         } else if (link != null && context.now() - progressAtMicros > patience.micros()) {
             Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
             if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
@@ -146,6 +151,7 @@ final class GovernanceReader implements Traffic {
             case ONE_MEMBER -> true;
             case BEST_EFFORT -> wait.isSurveyed;
             case QUORUM -> wait.isConfirmed;
+            case NONE -> false;
         };
         if (wait.goal.test(catalog) || (isCaughtUp && isAssured)) {
             Catalog seen = catalog;
@@ -212,15 +218,25 @@ final class GovernanceReader implements Traffic {
         check.cancel();
         isOnRoute = false;
         route.remove(this);
-        if (!hasForgotten && !context.isOffline) {
+        if ((!hasForgotten || hasSeveralGroups()) && !context.isOffline) {
             forget.setIn(FORGET_MICROS);
         }
     }
 
+    private boolean hasSeveralGroups() {
+        return context.roster.groups().size() > 1;
+    }
+
     /** Most clients find their topics at the start and never look again. One that does keeps its catalog from then on. */
     private void forget() {
-        hasForgotten = true;
-        catalog = new Catalog(context.roster);
+        if (!hasForgotten) {
+            hasForgotten = true;
+            catalog = new Catalog(context.roster);
+        }
+        if (hasSeveralGroups()) {
+            // The client's topics may all be in other groups.
+            route.disconnectIfUnused();
+        }
     }
 
     void failAll(ClientException error) {

@@ -263,6 +263,12 @@ final class Route {
         search.onGone(link);
     }
 
+    void disconnectIfUnused() {
+        if (users.isEmpty()) {
+            disconnect();
+        }
+    }
+
     /** Closes every link, and blames nobody. */
     void disconnect() {
         for (Link link : links) {

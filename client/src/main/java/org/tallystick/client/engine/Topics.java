@@ -11,21 +11,30 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
 
-/** Finds, lists and creates topics. */
+/**
+ * Finds, lists and creates topics. Any group can prove that a topic exists, so clients spread their look-ups, and need
+ * group 0 only to create topics or to learn that one does not exist.
+ */
 final class Topics {
+    /** How long the group first asked has to itself. */
+    private static final long HEAD_START_MICROS = 3 * Agenda.SECONDS;
+
     private final Context context;
     private final Routes routes;
     private final GovernanceReader governance;
     private final Map<String, Topic> used = new HashMap<>(2);
     private @Nullable PublisherEngine commands;
+    private @Nullable GovernanceReader follower;
 
     Topics(Context context, Routes routes) {
         this.context = context;
         this.routes = routes;
-        this.governance = new GovernanceReader(context, routes.main(0));
+        this.governance = new GovernanceReader(context, routes.main(GroupTree.ROOT));
     }
 
     @Nullable
@@ -40,13 +49,101 @@ final class Topics {
             context.agenda.later(() -> found.accept(known));
             return;
         }
-        governance.await(
-                catalog -> catalog.topic(name).isPresent(),
-                Assurance.QUORUM,
-                deadlineMicros,
-                (catalog, isConfirmed) ->
-                        catalog.topic(name).map(this::use).ifPresentOrElse(found, () -> failed.accept(missing(name))),
-                failed);
+        var search = new Search(name, deadlineMicros, found, failed);
+        if (context.roster.groups().size() == 1) {
+            search.askRoot();
+        } else {
+            search.askFollower();
+        }
+    }
+
+    /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
+    private final class Search {
+        private final String name;
+        private final long deadlineMicros;
+        private final Consumer<Topic> found;
+        private final Consumer<ClientException> failed;
+        private final Agenda.Alarm headStart = context.agenda.alarm(this::askRoot);
+        private boolean hasAskedRoot;
+        private boolean isOver;
+
+        Search(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+            this.name = name;
+            this.deadlineMicros = deadlineMicros;
+            this.found = found;
+            this.failed = failed;
+        }
+
+        void askFollower() {
+            headStart.setIn(HEAD_START_MICROS);
+            follower()
+                    .await(
+                            this::isAnsweredBy,
+                            Assurance.ONE_MEMBER,
+                            deadlineMicros,
+                            (catalog, isConfirmed) -> catalog.topic(name).ifPresentOrElse(this::succeed, this::askBoth),
+                            this::fail);
+        }
+
+        /** The follower is still listened to, because group 0 may be down. */
+        private void askBoth() {
+            if (!isOver) {
+                askRoot();
+                follower()
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> catalog.topic(name).ifPresent(this::succeed),
+                                this::fail);
+            }
+        }
+
+        void askRoot() {
+            if (!hasAskedRoot) {
+                hasAskedRoot = true;
+                governance.await(
+                        this::isAnsweredBy,
+                        Assurance.QUORUM,
+                        deadlineMicros,
+                        (catalog, isConfirmed) ->
+                                catalog.topic(name).ifPresentOrElse(this::succeed, () -> fail(missing(name))),
+                        this::fail);
+            }
+        }
+
+        private boolean isAnsweredBy(Catalog catalog) {
+            return isOver || catalog.topic(name).isPresent();
+        }
+
+        private void succeed(Topic topic) {
+            if (end()) {
+                found.accept(use(topic));
+            }
+        }
+
+        private void fail(ClientException error) {
+            if (end()) {
+                failed.accept(error);
+            }
+        }
+
+        private boolean end() {
+            boolean isFirst = !isOver;
+            isOver = true;
+            headStart.cancel();
+            return isFirst;
+        }
+    }
+
+    private GovernanceReader follower() {
+        if (follower == null) {
+            follower = new GovernanceReader(
+                    context,
+                    routes.main(
+                            context.random.nextInt(1, context.roster.groups().size())));
+        }
+        return follower;
     }
 
     private Topic use(Topic topic) {
@@ -139,5 +236,8 @@ final class Topics {
             commands.close();
         }
         governance.failAll(Context.closed());
+        if (follower != null) {
+            follower.failAll(Context.closed());
+        }
     }
 }

@@ -30,6 +30,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Submission;
@@ -73,6 +74,20 @@ public final class Inspector {
     /** The same, but null if that would take public-key work on publishers, of which one message can hold thousands. */
     public @Nullable Inspected inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
         return publishers.tagsSuffice(message) ? inspect(sender, message, true) : null;
+    }
+
+    /** Checks what a node of the parent group has sent. Only the governance log is taken from there. */
+    public Inspected inspectFromParent(int member, PeerMessage message) throws InvalidProofException {
+        if (!(message instanceof HistoryReply reply)
+                || reply.ranges().size() > 1
+                || !reply.starts().isEmpty()) {
+            throw new InvalidProofException("it is not an answer about the governance log");
+        }
+        for (CertifiedRange range : reply.ranges()) {
+            check(range.partition() == Catalog.GOVERNANCE_PARTITION, "the batches are of another partition");
+            verifier.verify(range);
+        }
+        return new Inspected(member, reply);
     }
 
     private Inspected inspect(int sender, PeerMessage message, boolean tagsSuffice) throws InvalidProofException {

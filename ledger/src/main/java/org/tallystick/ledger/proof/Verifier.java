@@ -11,6 +11,8 @@ import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
@@ -157,6 +159,9 @@ public final class Verifier {
                         && leaf.height() == header.height(),
                 "the certificate is for another batch");
         check(header.epoch() == roster.epoch(), "the batch is from another epoch than the roster");
+        check(
+                header.partition() != Catalog.GOVERNANCE_PARTITION || header.group() == GroupTree.ROOT,
+                "only group 0 orders the governance log");
     }
 
     /** Checks that a quorum of distinct members of the group each voted for this very leaf. */

@@ -24,6 +24,7 @@ import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.node.work.Refusals;
@@ -62,6 +63,7 @@ public final class InboundPeers implements Acceptor {
     private final Inspector inspector;
     private final PeerLoops loops;
     private final OutboundPeers outbound;
+    private final ChildLinks children;
     private final BiConsumer<Integer, HistoryReply> repairReplies;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
@@ -77,6 +79,7 @@ public final class InboundPeers implements Acceptor {
             Inspector inspector,
             PeerLoops loops,
             OutboundPeers outbound,
+            ChildLinks children,
             ReplicaThread replica,
             BiConsumer<Integer, HistoryReply> repairReplies,
             UnaryOperator<PeerReceiver> wiring,
@@ -85,6 +88,7 @@ public final class InboundPeers implements Acceptor {
         this.inspector = inspector;
         this.loops = loops;
         this.outbound = outbound;
+        this.children = children;
         this.repairReplies = repairReplies;
         refusals = new Refusals(statistics.counter("peers.connections-refused"));
         bytesReceived = statistics.counter("peers.bytes-received");
@@ -109,9 +113,9 @@ public final class InboundPeers implements Acceptor {
         receiver = wiring.apply(this::inspect);
     }
 
-    /** Room for every lane of every peer, and for each one's replacement. */
+    /** Room for every lane of every peer, for the child groups' nodes, and for each one's replacement. */
     public static int maxConnections(int members) {
-        return 2 * members * Lane.values().length;
+        return 2 * members * (Lane.values().length + GroupTree.MAX_CHILDREN);
     }
 
     public Listener listen(InetSocketAddress address, Identity self) throws IOException {
@@ -120,13 +124,21 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public void check(Peer peer, int lane) throws TransportException {
+        if (isChild(peer)) {
+            return;
+        }
         if (!(peer instanceof Peer.Node node) || node.group() != seat.groupId() || node.member() == seat.member()) {
             throw new TransportException(
-                    Reason.WRONG_PEER, "this port is for the other nodes of the group. Apps use the client address.");
+                    Reason.WRONG_PEER,
+                    "this port is for the other nodes of the group, and of its children. Apps use the client address.");
         }
         if (lane >= Lane.values().length) {
             throw new TransportException(Reason.MALFORMED, "there is no lane " + lane);
         }
+    }
+
+    private boolean isChild(Peer peer) {
+        return peer instanceof Peer.Node node && GroupTree.isChild(node.group(), seat.groupId());
     }
 
     /** Peers are few, so their frames are bounded anyway, and a liar could use up a shared budget. */
@@ -137,11 +149,17 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public Loop loopFor(Peer peer, int lane, Loop present) {
+        if (isChild(peer)) {
+            return present;
+        }
         return sender(((Peer.Node) peer).member()).inlet(Lane.values()[lane]).loop;
     }
 
     @Override
     public ConnectionHandler accept(Connection connection) {
+        if (isChild(connection.peer())) {
+            return children.accept(connection);
+        }
         int member = ((Peer.Node) connection.peer()).member();
         Lane lane = Lane.values()[connection.lane()];
         sender(member).inlet(lane).attach(connection);

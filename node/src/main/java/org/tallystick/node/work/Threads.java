@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Plain threads. None is ever interrupted, because an interrupt closes the file that a thread is using. */
-final class Threads {
+public final class Threads {
     private Threads() {}
 
     /** Its callers bound its queue. Once it is closed it drops what it is given. */
@@ -28,7 +28,7 @@ final class Threads {
     }
 
     /** For tasks that come later or repeat. Closing it drops those that have not begun. */
-    static ScheduledExecutorService timer(String name, int size) {
+    public static ScheduledExecutorService timer(String name, int size) {
         var timer = new ScheduledThreadPoolExecutor(
                 size,
                 Thread.ofPlatform().name(name + "-", 0).daemon().factory(),

@@ -3,8 +3,10 @@ package org.tallystick.simulator.app;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.engine.Network.Connection;
@@ -45,7 +47,7 @@ public final class AppProcess {
                 options.withProofs(new ProofCache(stage.signatures()))
                         .withRequestTimeout(Duration.ofHours(1))
                         .withListener(this::onLeft),
-                (_, member, receiver) -> connect(member, receiver),
+                this::connect,
                 stage.dice());
     }
 
@@ -102,26 +104,35 @@ public final class AppProcess {
         stage.world().after(0, () -> stage.auditor().apps().onMemberLeft(change));
     }
 
-    private Connection connect(int member, Receiver receiver) {
-        var connection = new ClientConnection(stage, app.credential().app(), member, new Receiver() {
-            @Override
-            public void onMessage(ToClient message) {
-                use(_ -> receiver.onMessage(message));
-            }
+    private Connection connect(int group, int member, Receiver receiver) {
+        var connection =
+                new ClientConnection(stage.group(group), app.credential().app(), member, new Receiver() {
+                    @Override
+                    public void onMessage(ToClient message) {
+                        use(_ -> receiver.onMessage(message));
+                    }
 
-            @Override
-            public void onMalformed(String problem) {
-                use(_ -> receiver.onMalformed(problem));
-            }
+                    @Override
+                    public void onMalformed(String problem) {
+                        use(_ -> receiver.onMalformed(problem));
+                    }
 
-            @Override
-            public void onClosed(String reason) {
-                use(_ -> receiver.onClosed(reason));
-            }
-        });
+                    @Override
+                    public void onClosed(String reason) {
+                        use(_ -> receiver.onClosed(reason));
+                    }
+                });
         connections.removeIf(ClientConnection::isClosed);
         connections.add(connection);
         return connection;
+    }
+
+    /** The groups to which it has a connection open. */
+    public Set<Integer> groupsInUse() {
+        return connections.stream()
+                .filter(connection -> !connection.isClosed())
+                .map(ClientConnection::group)
+                .collect(Collectors.toSet());
     }
 
     /** Breaks or stalls some of its connections. */

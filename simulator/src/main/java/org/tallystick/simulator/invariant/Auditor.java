@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Doubt;
@@ -22,6 +23,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -42,25 +44,31 @@ public final class Auditor {
     private final World world;
     private final Chronicle chronicle;
     private final Cast cast;
+    private final int group;
     private final LogAudit log;
     private final RetentionAudit retention;
     private final AppAudit apps;
     private final Map<Integer, VoteAudit> votes = new HashMap<>();
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
-    private final Map<Digest, BitSet> attesters = new HashMap<>();
+    private final Map<Digest, BitSet> attesters;
     private final Set<Term> begun = new HashSet<>();
     private final long[] highestCounterSent;
+    private final long[] highestGovernanceSynced;
 
-    public Auditor(World world, Founders founders, Chronicle chronicle) {
+    /** Watches one group. What concerns the whole exchange it shares with group 0's auditor, if it is given that. */
+    public Auditor(World world, Founders founders, Chronicle chronicle, @Nullable Auditor root) {
         this.world = world;
         this.chronicle = chronicle;
-        cast = new Cast(founders);
-        log = new LogAudit(world, cast, chronicle, founders.roster());
-        retention = new RetentionAudit(world, founders, chronicle);
-        apps = new AppAudit(world, cast, chronicle);
+        cast = root == null ? new Cast(founders) : root.cast;
+        attesters = root == null ? new HashMap<>() : root.attesters;
+        log = root == null ? new LogAudit(world, cast, chronicle, founders.roster()) : root.log;
+        retention = root == null ? new RetentionAudit(world, founders, chronicle) : root.retention;
+        apps = root == null ? new AppAudit(world, cast, chronicle) : root.apps;
+        this.group = founders.group();
         founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
         highestCounterSent = new long[founders.size()];
+        highestGovernanceSynced = new long[founders.size()];
     }
 
     public Cast cast() {
@@ -69,6 +77,11 @@ public final class Auditor {
 
     public AppAudit apps() {
         return apps;
+    }
+
+    /** True for the partitions that this group orders, and for the governance log. */
+    public boolean holds(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION || log.groupOf(partition) == group;
     }
 
     public long highestCounterSentBy(int member) {
@@ -89,10 +102,19 @@ public final class Auditor {
         if (cast.isHonest(member)) {
             for (JournalRecord record : records) {
                 synced.get(member).apply(record);
+                noteGovernance(member);
                 if (record instanceof JournalRecord.Skipped(LogStart start)) {
                     retention.onJump(cast.nameOf(member), start);
                 }
             }
+        }
+    }
+
+    private void noteGovernance(int member) {
+        if (group != 0) {
+            highestGovernanceSynced[member] = Math.max(
+                    highestGovernanceSynced[member],
+                    synced.get(member).partition(Catalog.GOVERNANCE_PARTITION).certifiedHeight);
         }
     }
 
@@ -112,6 +134,7 @@ public final class Auditor {
         Optional<String> loss = synced.set(member, now).firstLossIn(now);
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
                 isDamaged || loss.isEmpty(), () -> cast.nameOf(member) + " lost " + loss.orElseThrow());
+        noteGovernance(member);
         if (loss.isPresent()) {
             onDamaged(member, recovered);
         }
@@ -216,11 +239,29 @@ public final class Auditor {
         apps.onVote(member);
         for (Leaf leaf : chronicle.leavesOf(vote)) {
             requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
+            requireOwnPartition(member, leaf);
             votesOf(leaf.partition())
                     .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
             if (vote.phase() == Phase.ATTEST) {
                 attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
             }
+        }
+    }
+
+    /** In a following group, a node that loses its disk finds the partitions that it voted in only if this holds. */
+    private void requireOwnPartition(int member, Leaf leaf) {
+        Invariant.P2_ONE_LOG.require(
+                log.groupOf(leaf.partition()) == group,
+                () -> cast.nameOf(member) + " of group " + group + " voted for " + leaf);
+        if (group != 0) {
+            long createdAt = log.createdAt(leaf.partition());
+            long holders = cast.honest().stream()
+                    .filter(peer -> highestGovernanceSynced[peer] >= createdAt)
+                    .count();
+            Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
+                    cast.isQuorumWithLiars(holders),
+                    () -> cast.nameOf(member) + " voted for " + leaf + ", whose creation only " + holders
+                            + " honest members have stored");
         }
     }
 

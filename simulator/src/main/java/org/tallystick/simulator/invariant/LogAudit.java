@@ -40,6 +40,14 @@ final class LogAudit {
         this.chronicle = chronicle;
     }
 
+    int groupOf(int partition) {
+        return catalog.topicOf(partition).map(Topic::group).orElse(0);
+    }
+
+    long createdAt(int partition) {
+        return catalog.topicOf(partition).map(Topic::createdAtHeight).orElse(0L);
+    }
+
     void allowDate(long millis) {
         latestDateAllowed = Math.max(latestDateAllowed, millis);
     }

@@ -42,7 +42,12 @@ final class Forger {
     }
 
     Envelope envelope(int liar, List<Statement> statements) {
-        return Envelope.sign(founders.roster(), 0, liar, founders.nodeKeys(liar).signing(), statements);
+        return Envelope.sign(
+                founders.roster(),
+                founders.group(),
+                liar,
+                founders.nodeKeys(liar).signing(),
+                statements);
     }
 
     static ChainHead parentOf(Batch batch) {
@@ -54,13 +59,18 @@ final class Forger {
         Checkpoint checkpoint = model.checkpoint();
         long governanceHeight = model.header().governanceHeight();
         return checkpoint == null
-                ? Batch.after(parent, 0, 0, timeMillis, governanceHeight, slices)
-                : Batch.checkpointAfter(parent, 0, 0, timeMillis, governanceHeight, checkpoint);
+                ? Batch.after(parent, model.header().group(), 0, timeMillis, governanceHeight, slices)
+                : Batch.checkpointAfter(parent, model.header().group(), 0, timeMillis, governanceHeight, checkpoint);
     }
 
     static Batch checkpoint(Batch model, long timeMillis, Checkpoint content) {
         return Batch.checkpointAfter(
-                parentOf(model), 0, 0, timeMillis, model.header().governanceHeight(), content);
+                parentOf(model),
+                model.header().group(),
+                0,
+                timeMillis,
+                model.header().governanceHeight(),
+                content);
     }
 
     static Batch withSlices(Batch model, List<Slice> slices) {

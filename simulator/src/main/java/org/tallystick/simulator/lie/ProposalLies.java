@@ -121,9 +121,15 @@ final class ProposalLies implements Tactics {
             case SKIPPED_SLICE -> withoutAPredecessor(real);
             case FALSE_DATE -> Forger.rebuild(real, parent, time + Forger.YEAR_MILLIS, real.slices());
             case FALSE_GOVERNANCE_HEIGHT ->
-                Batch.after(parent, 0, 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
+                Batch.after(parent, gang.founders.group(), 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
             case OLD_GOVERNANCE_HEIGHT ->
-                Batch.after(parent, 0, 0, time, Math.max(0, real.header().governanceHeight() - 1), real.slices());
+                Batch.after(
+                        parent,
+                        gang.founders.group(),
+                        0,
+                        time,
+                        Math.max(0, real.header().governanceHeight() - 1),
+                        real.slices());
             default -> {
                 long offset = parent.nextOffset() + 1;
                 var gap = new ChainHead(real.partition(), parent.height(), offset, 0, 0, parent.hash());

@@ -141,7 +141,7 @@ final class RetentionLies implements Tactics {
                 return gang.dice.nextBoolean() ? real : new CertifiedCheckpoint(allGone, real.batch());
             }
         }
-        Batch forged = Batch.checkpointAfter(last.head(), 0, 0, 0, 0, allGone);
+        Batch forged = Batch.checkpointAfter(last.head(), gang.founders.group(), 0, 0, 0, allGone);
         QuorumProof certificate = gang.forger.proof(Phase.ATTEST, Leaf.of(0, forged), gang.members());
         return CertifiedCheckpoint.of(new CertifiedRange(List.of(forged), certificate), 0);
     }

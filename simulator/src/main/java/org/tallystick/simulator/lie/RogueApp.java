@@ -107,7 +107,7 @@ public final class RogueApp {
     private List<TagKey> tagKeys() {
         if (tagKeys.isEmpty()) {
             Roster roster = stage.founders().roster();
-            for (NodeEntry node : roster.group(0).nodes()) {
+            for (NodeEntry node : roster.group(stage.founders().group()).nodes()) {
                 tagKeys.add(app.keys()
                         .agreement()
                         .agree(

@@ -87,6 +87,10 @@ public final class ClientConnection implements Connection {
         });
     }
 
+    public int group() {
+        return machine.group();
+    }
+
     public boolean isClosed() {
         return isClosed;
     }

@@ -24,6 +24,7 @@ public final class Machine {
     private final String name;
     private final Clock clock;
     private final Drives drives;
+    private final Costs costs = new Costs();
     private Conduct conduct = Conduct.HONEST;
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
@@ -34,7 +35,7 @@ public final class Machine {
     public Machine(Stage stage, int member) {
         this.stage = stage;
         this.world = stage.world();
-        seat = new Seat(stage.founders().roster(), 0, member);
+        seat = new Seat(stage.founders().roster(), stage.founders().group(), member);
         boolean isTwin = stage.network().machines().size() >= stage.founders().size();
         name = stage.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new Clock(world, stage.dice().nextDouble(0.95, 1.05));
@@ -185,6 +186,14 @@ public final class Machine {
 
     public int member() {
         return seat.member();
+    }
+
+    public Costs costs() {
+        return costs;
+    }
+
+    public int group() {
+        return seat.groupId();
     }
 
     public Clock clock() {

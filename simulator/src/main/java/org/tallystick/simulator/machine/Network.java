@@ -124,6 +124,7 @@ public final class Network {
         taps.forEach(tap -> tap.accept(from, message));
         for (Machine to : machines) {
             if (members.contains(to.member())) {
+                from.costs().onSent(to, bytes.length);
                 carry(from, to, message);
                 if (befalls(weather.duplication, Fault.MESSAGE_DUPLICATED)) {
                     world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message));
@@ -132,7 +133,19 @@ public final class Network {
         }
     }
 
+    /** Between a node of this group and one of its parent group, in either direction. */
+    void sendAcrossGroups(Machine from, Machine to, PeerMessage message, Runnable onArrival) {
+        byte[] bytes = message.encode();
+        world.witness(bytes);
+        from.costs().onSent(to, bytes.length);
+        carry(from, to, message, onArrival);
+    }
+
     private void carry(Machine from, Machine to, PeerMessage message) {
+        carry(from, to, message, () -> to.receive(from, message));
+    }
+
+    private void carry(Machine from, Machine to, PeerMessage message, Runnable onArrival) {
         if (isBlocked(from, to, message) || befalls(weather.loss, Fault.MESSAGE_LOST)) {
             if (!(message instanceof Heartbeat)) {
                 world.trace(from, () -> "   lost on the way to " + to);
@@ -150,7 +163,7 @@ public final class Network {
             arrival += befalls(weather.delay, Fault.MESSAGE_DELAYED) ? dice.anyScale(latencyMicros, World.SECOND) : 0;
             arrival = lastArrivalMicros.merge(new Link(from, to, message.lane()), arrival, Math::max);
         }
-        world.after(arrival - world.nowMicros(), () -> to.receive(from, message));
+        world.after(arrival - world.nowMicros(), onArrival);
     }
 
     private boolean isBlocked(Machine from, Machine to, PeerMessage message) {

@@ -21,9 +21,12 @@ import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -205,6 +208,45 @@ final class NodeProcess implements ServingEffects {
         } else {
             peers.forEach(peer -> send(peer, message));
         }
+    }
+
+    @Override
+    public void askParent(int member, long afterHeight) {
+        Machine parent = stage.group(GroupTree.parentOf(machine.group()))
+                .network()
+                .machines()
+                .get(member);
+        var question = new HistoryQuery(0, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
+        stage.network().sendAcrossGroups(machine, parent, question, () -> {
+            NodeProcess asked = parent.process();
+            if (asked != null) {
+                asked.answerChild(this, afterHeight);
+            }
+        });
+    }
+
+    private void answerChild(NodeProcess child, long afterHeight) {
+        machine.costs().onAskedBy(child.machine);
+        after(
+                machine.drives().drawSyncMicros(),
+                () -> historyServer.governanceAfter(afterHeight).ifPresent(reply -> {
+                    for (PeerMessage said : machine.conduct().say(child.machine.member(), reply)) {
+                        child.stage
+                                .network()
+                                .sendAcrossGroups(machine, child.machine, said, () -> child.hearParent(machine, said));
+                    }
+                }));
+    }
+
+    private void hearParent(Machine parent, PeerMessage message) {
+        run(() -> {
+            try {
+                Inspected answer = inspector.inspectFromParent(parent.member(), message);
+                give(() -> replica.onGovernance(answer));
+            } catch (InvalidProofException e) {
+                parent.onRejected(e);
+            }
+        });
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.tallystick.simulator.machine;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.simulator.invariant.Auditor;
@@ -8,7 +11,7 @@ import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.World;
 
-/** What all the machines and apps of one simulation share. */
+/** What the machines of one group share. The world and the chronicle are the same for all groups. */
 public record Stage(
         World world,
         Founders founders,
@@ -16,14 +19,29 @@ public record Stage(
         Auditor auditor,
         Network network,
         SignatureCache signatures,
-        Tuning tuning) {
+        Tuning tuning,
+        IntFunction<Stage> groups) {
 
-    public static Stage of(World world, int members, Tuning tuning) {
-        var founders = Founders.of(members);
+    /** Returns one for each group. */
+    public static List<Stage> of(World world, int members, int groups, Tuning tuning) {
         var chronicle = new Chronicle(world);
-        var auditor = new Auditor(world, founders, chronicle);
-        var network = new Network(world, chronicle, auditor);
-        return new Stage(world, founders, chronicle, auditor, network, new SignatureCache(1 << 15), tuning);
+        var signatures = new SignatureCache(1 << 15);
+        var stages = new ArrayList<Stage>();
+        for (int group = 0; group < groups; group++) {
+            Founders founders = Founders.of(members, groups).inGroup(group);
+            var auditor = new Auditor(
+                    world,
+                    founders,
+                    chronicle,
+                    group == 0 ? null : stages.getFirst().auditor());
+            var network = new Network(world, chronicle, auditor);
+            stages.add(new Stage(world, founders, chronicle, auditor, network, signatures, tuning, stages::get));
+        }
+        return stages;
+    }
+
+    public Stage group(int group) {
+        return groups.apply(group);
     }
 
     public Dice dice() {

@@ -28,30 +28,66 @@ public final class Founders {
             "railway",
             "haulier",
             "surveyor");
-    private static final Map<Integer, Founders> BY_SIZE = new ConcurrentHashMap<>();
+    private static final Map<List<Integer>, Founders> BY_SIZE = new ConcurrentHashMap<>();
 
     /** An app's identity and secrets. */
     public record App(Credential credential, PrivateKeys keys) {}
 
-    private final List<SigningKey> authorities = new ArrayList<>();
-    private final List<PrivateKeys> nodeKeys = new ArrayList<>();
-    private final Roster roster;
+    private final List<SigningKey> authorities;
+    /** Group by group. */
+    private final List<PrivateKeys> nodeKeys;
 
-    private Founders(int size) {
+    private final Roster roster;
+    private final int group;
+
+    private Founders(Founders all, int group) {
+        authorities = all.authorities;
+        nodeKeys = all.nodeKeys;
+        roster = all.roster;
+        this.group = group;
+    }
+
+    private Founders(int size, int groupCount) {
+        authorities = new ArrayList<>();
+        nodeKeys = new ArrayList<>();
+        group = 0;
         var dice = new Dice(size);
         var members = new ArrayList<Member>();
-        var nodes = new ArrayList<NodeEntry>();
+
         for (String name : NAMES.subList(0, size)) {
             authorities.add(SigningKey.generate(dice));
             nodeKeys.add(PrivateKeys.generate(dice));
             members.add(new Member(name, authorities.getLast().verifyingKey()));
-            nodes.add(new NodeEntry(nodeKeys.getLast().publicKeys(), new Address(name, 1), new Address(name, 2)));
         }
-        roster = Roster.founding("simulated", members, List.of(new Group(nodes)));
+        while (nodeKeys.size() < size * groupCount) {
+            nodeKeys.add(PrivateKeys.generate(dice));
+        }
+        List<Group> groups = IntStream.range(0, groupCount)
+                .mapToObj(id -> new Group(IntStream.range(0, size)
+                        .mapToObj(member -> new NodeEntry(
+                                nodeKeys.get(id * size + member).publicKeys(),
+                                new Address(NAMES.get(member), 2 * id + 1),
+                                new Address(NAMES.get(member), 2 * id + 2)))
+                        .toList()))
+                .toList();
+        roster = Roster.founding("simulated", members, groups);
     }
 
     public static Founders of(int size) {
-        return BY_SIZE.computeIfAbsent(size, Founders::new);
+        return of(size, 1);
+    }
+
+    public static Founders of(int size, int groups) {
+        return BY_SIZE.computeIfAbsent(List.of(size, groups), _ -> new Founders(size, groups));
+    }
+
+    /** The same members, with the keys of their nodes in another group. */
+    public Founders inGroup(int other) {
+        return new Founders(this, other);
+    }
+
+    public int group() {
+        return group;
     }
 
     public Roster roster() {
@@ -59,7 +95,7 @@ public final class Founders {
     }
 
     public int size() {
-        return nodeKeys.size();
+        return authorities.size();
     }
 
     /** Worked out here, so that a wrong threshold in the product cannot also blind the checks. */
@@ -77,11 +113,11 @@ public final class Founders {
     }
 
     public String nameOf(int member) {
-        return member + ":" + NAMES.get(member);
+        return (group == 0 ? "" : "g" + group + "/") + member + ":" + NAMES.get(member);
     }
 
     public PrivateKeys nodeKeys(int member) {
-        return nodeKeys.get(member);
+        return nodeKeys.get(group * size() + member);
     }
 
     public App app(int member, String name) {
