@@ -116,6 +116,10 @@ public final class Founders {
         return (group == 0 ? "" : "g" + group + "/") + member + ":" + NAMES.get(member);
     }
 
+    public SigningKey authority(int member) {
+        return authorities.get(member);
+    }
+
     public PrivateKeys nodeKeys(int member) {
         return nodeKeys.get(group * size() + member);
     }
