@@ -45,8 +45,11 @@ public final class FaultyExchange implements AutoCloseable {
         if (!ExchangeFolder.exists(plan.folder())) {
             Founding.onLoopback(plan.folder(), plan.members());
         }
-        FaultyExchange exchange =
-                launch(plan, IntStream.range(0, plan.members()).boxed().toList());
+        FaultyExchange exchange = launch(
+                plan,
+                IntStream.range(0, ExchangeFolder.open(plan.folder()).nodeCount())
+                        .boxed()
+                        .toList());
         try {
             exchange.awaitCurrent();
             return exchange;
@@ -57,16 +60,16 @@ public final class FaultyExchange implements AutoCloseable {
     }
 
     /**
-     * Starts some members of an exchange that is already founded, without waiting for them. Faults then reach only
+     * Starts some nodes, by {@link ExchangeFolder#nodeNumber number}, of an exchange that is already founded, without waiting for them. Faults then reach only
      * these, so each machine must be told of each fault, with all of its members.
      */
-    public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> membersHere) throws IOException {
+    public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> nodesHere) throws IOException {
         ExchangeFolder folder = ExchangeFolder.open(plan.folder());
         var exchange = new FaultyExchange(plan, folder);
         try {
-            for (int member : membersHere) {
-                exchange.members.put(member, new FaultyMember(folder, member, exchange.local.node(member)));
-                exchange.local.node(member).start();
+            for (int node : nodesHere) {
+                exchange.members.put(node, new FaultyMember(folder, exchange.local.node(node)));
+                exchange.local.node(node).start();
             }
             return exchange;
         } catch (IOException | RuntimeException e) {
@@ -111,15 +114,17 @@ public final class FaultyExchange implements AutoCloseable {
         return folder().authority(member);
     }
 
-    /** Applies a fault, and returns once it is in force. {@code millis} is for those that {@link Fault#takesMillis}. */
+    /** Applies a fault to these members' nodes in every group, and returns once it is in force. {@code millis} is for those that {@link Fault#takesMillis}. */
     public ActiveFault begin(Fault fault, Collection<Integer> listed, long millis) {
         if (!plan.faults().contains(fault)) {
             throw new IllegalArgumentException("The exchange's plan does not allow for " + fault.label() + ".");
         }
         var all = new BitSet();
         listed.forEach(member -> all.set(Objects.checkIndex(member, plan.members())));
-        List<FaultyMember> here =
-                all.stream().mapToObj(members::get).filter(Objects::nonNull).toList();
+        List<FaultyMember> here = members.entrySet().stream()
+                .filter(node -> all.get(folder().memberOf(node.getKey())))
+                .map(Map.Entry::getValue)
+                .toList();
         return new Applied(new FaultyMember.Dose(fault, all, millis), here);
     }
 
@@ -128,12 +133,12 @@ public final class FaultyExchange implements AutoCloseable {
     }
 
     /** Empty while the member is down. It changes at each restart. */
-    public OptionalLong pid(int member) {
-        return local.node(member).process().stream().mapToLong(Process::pid).findAny();
+    public OptionalLong pid(int node) {
+        return local.node(node).process().stream().mapToLong(Process::pid).findAny();
     }
 
-    public Path dataFolder(int member) {
-        return folder().dataFolder(member);
+    public Path dataFolder(int node) {
+        return folder().dataFolder(folder().memberOf(node), folder().groupOf(node));
     }
 
     /** How many bytes the nodes had written but not yet synced when they crashed, and so lost. */

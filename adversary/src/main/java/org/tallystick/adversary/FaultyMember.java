@@ -16,25 +16,23 @@ import org.tallystick.adversary.node.FaultyNodeMain;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.LocalNode;
 
-/** One member on this machine, and the faults that are in force on it. Thread-safe. */
+/** One node on this machine, and the faults that are in force on it. Thread-safe. */
 final class FaultyMember {
     /** One application of a fault. Two that are alike may overlap, and are still two. */
     record Dose(Fault fault, BitSet members, long millis) {}
 
     private final ExchangeFolder folder;
-    private final int member;
     private final LocalNode node;
     private final MemberProcess process;
     private final Switchboard switches;
     private final List<Dose> doses = new ArrayList<>();
     private volatile long lostBytes;
 
-    FaultyMember(ExchangeFolder folder, int member, LocalNode node) throws IOException {
+    FaultyMember(ExchangeFolder folder, LocalNode node) throws IOException {
         this.folder = folder;
-        this.member = member;
         this.node = node;
         this.process = new MemberProcess(new NodeControls(node));
-        this.switches = new Switchboard(FaultyNodeMain.switchboardFile(folder, member));
+        this.switches = new Switchboard(FaultyNodeMain.switchboardFile(folder, node.member(), node.group()));
         // An earlier run in this folder may have been killed with a fault in force.
         Arrays.stream(Fault.values()).forEach(this::setSwitch);
     }
@@ -80,14 +78,14 @@ final class FaultyMember {
 
     private synchronized boolean cutPower() throws IOException {
         boolean wasRunning = process.beginOutage();
-        var unsynced = new UnsyncedWrites(FaultyNodeMain.unsyncedWritesFile(folder, member));
-        lostBytes += unsynced.cutPower(folder.dataFolder(member));
+        var unsynced = new UnsyncedWrites(FaultyNodeMain.unsyncedWritesFile(folder, node.member(), node.group()));
+        lostBytes += unsynced.cutPower(folder.dataFolder(node.member(), node.group()));
         return wasRunning;
     }
 
     private boolean wipe() throws IOException {
         cutPower();
-        Path data = folder.dataFolder(member);
+        Path data = folder.dataFolder(node.member(), node.group());
         boolean heldData = false;
         if (Files.isDirectory(data)) {
             try (Stream<Path> files = Files.list(data)) {

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "dev", description = "Start, or restart, a local exchange in the foreground. Ctrl-C stops it.")
 final class DevCommand implements Callable<Integer> {
+    private static final int MAX_GROUPS = 64;
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
 
     @Option(
@@ -34,6 +35,12 @@ final class DevCommand implements Callable<Integer> {
     @Option(names = "--members", paramLabel = "N", description = "For a new exchange: 4 to 31. Default: 7.")
     private @Nullable Integer members;
 
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description = "For a new exchange: how many nodes each member runs. Default: 1.")
+    private @Nullable Integer groups;
+
     private volatile boolean isStopping;
     private volatile int exitCode;
 
@@ -41,6 +48,9 @@ final class DevCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (members != null && (members < Group.MIN_SIZE || members > Group.MAX_SIZE)) {
             throw new CommandException("An exchange needs 4 to 31 members.");
+        }
+        if (groups != null && (groups < 1 || groups > MAX_GROUPS)) {
+            throw new CommandException("An exchange on one machine can have 1 to " + MAX_GROUPS + " groups.");
         }
         Files.createDirectories(dir);
         // Without the lock, a second run would take the first one's nodes for its own, and say that it is ready.
@@ -65,30 +75,34 @@ final class DevCommand implements Callable<Integer> {
     private ExchangeFolder openOrFound() {
         if (!ExchangeFolder.exists(dir)) {
             System.err.println("Founding an exchange in " + dir + ".");
-            return Founding.onLoopback(dir, members == null ? 7 : members);
+            return Founding.onLoopback(dir, members == null ? 7 : members, groups == null ? 1 : groups);
         }
         ExchangeFolder folder = ExchangeFolder.open(dir);
         if (members != null && members != folder.size()) {
             throw new CommandException("The exchange in " + dir + " has " + folder.size() + " members, not " + members
                     + ". Leave out --members, or choose another folder.");
         }
+        if (groups != null && groups != folder.roster().groups().size()) {
+            throw new CommandException("The exchange in " + dir + " has "
+                    + Text.count(folder.roster().groups().size(), "group") + ", not " + groups
+                    + ". Leave out --groups, or choose another folder.");
+        }
         return folder;
     }
 
     private void start(LocalExchange exchange) {
         ExchangeFolder folder = exchange.folder();
-        System.err.println("Starting " + folder.size() + " nodes.");
+        System.err.println("Starting " + folder.nodeCount() + " nodes.");
         try {
             exchange.startAll();
         } catch (IllegalStateException e) {
             throw new CommandException(e.getMessage());
         }
-        for (int member = 0; member < folder.size(); member++) {
-            LocalNode node = exchange.node(member);
+        for (LocalNode node : exchange.nodes()) {
             System.err.printf(
                     "  %-14s %s  pid %s%n",
                     node.name(),
-                    folder.roster().group(0).node(member).clientAddress(),
+                    folder.roster().group(node.group()).node(node.member()).clientAddress(),
                     node.process().map(process -> Long.toString(process.pid())).orElse("none"));
         }
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
@@ -100,12 +114,13 @@ final class DevCommand implements Callable<Integer> {
         int[] reported = new int[exchange.nodes().size()];
         while (true) {
             Thread.sleep(WATCH_INTERVAL);
-            for (int member = 0; member < reported.length; member++) {
-                List<String> exits = exchange.node(member).unexpectedExits();
-                if (!isStopping && exits.size() > reported[member]) {
-                    reported[member] = exits.size();
+            for (int i = 0; i < reported.length; i++) {
+                LocalNode node = exchange.node(i);
+                List<String> exits = node.unexpectedExits();
+                if (!isStopping && exits.size() > reported[i]) {
+                    reported[i] = exits.size();
                     System.err.println(exits.getLast() + "\nTo bring it back: ./tally node "
-                            + exchange.folder().configFile(member));
+                            + exchange.folder().configFile(node.member(), node.group()));
                 }
             }
         }

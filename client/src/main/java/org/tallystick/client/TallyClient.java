@@ -2,6 +2,7 @@ package org.tallystick.client;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -124,6 +125,12 @@ public final class TallyClient implements AutoCloseable {
     /** Asks every node about itself. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
         return call(() -> driver.engine.status(withViews));
+    }
+
+    /** Asks the nodes of one group. */
+    public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+        Objects.checkIndex(group, roster().groups().size());
+        return call(() -> driver.engine.statusOf(group, withViews));
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages until {@link #reconnect}. */

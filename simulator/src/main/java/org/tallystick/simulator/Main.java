@@ -31,6 +31,11 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
     private int groups = 1;
 
+    @Option(
+            names = "--costs",
+            description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
+    private boolean showsCosts;
+
     @Option(names = "--trace", description = "Print all that happens. For one seed.")
     private boolean traces;
 
@@ -51,6 +56,10 @@ public final class Main implements Callable<Integer> {
                     "Give one seed or a rising range, such as 42 or 1..10000, and at least one thread and group."
                             + " --trace takes one seed.");
             return 2;
+        }
+        if (showsCosts) {
+            System.out.println(GroupCosts.measure(7, groups).describe());
+            return 0;
         }
         var scoreboard = new Scoreboard(last - first + 1);
         var next = new AtomicLong(first);

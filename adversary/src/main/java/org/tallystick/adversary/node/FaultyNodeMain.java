@@ -28,24 +28,25 @@ public final class FaultyNodeMain {
         NodeMain.run(Path.of(args[0]), config -> wiring(config, folder, rttMillis));
     }
 
-    public static Path switchboardFile(ExchangeFolder folder, int member) {
-        return folder.memberFolder(member).resolve("faults.map");
+    public static Path switchboardFile(ExchangeFolder folder, int member, int group) {
+        return folder.nodeFolder(member, group).resolve("faults.map");
     }
 
-    public static Path unsyncedWritesFile(ExchangeFolder folder, int member) {
-        return folder.memberFolder(member).resolve("unsynced.map");
+    public static Path unsyncedWritesFile(ExchangeFolder folder, int member, int group) {
+        return folder.nodeFolder(member, group).resolve("unsynced.map");
     }
 
     private static Wiring wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
         int member = config.seat().member();
+        int group = config.seat().groupId();
         List<SigningKey> keys = IntStream.range(0, folder.size())
-                .mapToObj(owner -> KeyFile.read(folder.keyFile(owner)).signing())
+                .mapToObj(owner -> KeyFile.read(folder.keyFile(owner, group)).signing())
                 .toList();
         try {
             return new FaultyWiring(
-                    new Liar(config.seat(), keys, new Switchboard(switchboardFile(folder, member))),
+                    new Liar(config.seat(), keys, new Switchboard(switchboardFile(folder, member, group))),
                     folder.authority(member),
-                    new UnsyncedWrites(unsyncedWritesFile(folder, member)),
+                    new UnsyncedWrites(unsyncedWritesFile(folder, member, group)),
                     new Distances(member, rttMillis));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

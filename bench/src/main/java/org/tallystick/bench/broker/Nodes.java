@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
 import org.tallystick.bench.workload.FaultSpec;
 
-/** The node processes that run on this machine. Thread-safe: faults and samples come from different threads. */
+/** The node processes that run on this machine. With several groups, "member" 7g + m is member m's node in group g. Thread-safe: faults and samples come from different threads. */
 public interface Nodes extends AutoCloseable {
     /** Waits until all of them serve clients, which may need the other machines' nodes too. */
     void awaitReady() throws IOException, InterruptedException;

@@ -11,10 +11,10 @@ public interface Target {
     /**
      * Writes into {@code folder} all that nodes and clients need: keys, addresses and configuration. Starts nothing.
      *
-     * @param hosts where each member will run; when empty, all run on this machine, on free ports
+     * @param hosts where each member will run, once or group by group; when empty, all run on this machine, on free ports
      * @throws IllegalArgumentException if the workload asks for a fault that this target cannot perform
      */
-    void prepare(Path folder, Workload workload, List<String> hosts) throws IOException;
+    void prepare(Path folder, Workload workload, int groups, List<String> hosts) throws IOException;
 
     /**
      * Starts the nodes of some members on this machine. They must end when this process does, however it ends.

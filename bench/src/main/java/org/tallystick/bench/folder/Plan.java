@@ -17,6 +17,7 @@ public record Plan(
         double scale,
         double clientScale,
         String target,
+        int groups,
         boolean shareVerification,
         List<Cohort> cohorts,
         List<String> hosts,
@@ -24,6 +25,10 @@ public record Plan(
 
     public int loadProcesses() {
         return cohorts.stream().mapToInt(Cohort::processes).sum();
+    }
+
+    public int nodeCount() {
+        return groups * Workload.MEMBERS;
     }
 
     public Workload workload() {

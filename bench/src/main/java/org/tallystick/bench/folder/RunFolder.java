@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.bench.workload.Workload;
 
 /** The layout of a run's working folder. */
 public record RunFolder(Path root) {
@@ -72,8 +71,8 @@ public record RunFolder(Path root) {
     }
 
     /** A machine's results are named after the first member on it. */
-    public Path hostResultFile(int firstMember) {
-        return results().resolve("nodes-" + firstMember + ".json");
+    public Path hostResultFile(int firstNode) {
+        return results().resolve("nodes-" + firstNode + ".json");
     }
 
     public List<LoadResult> loadResults() throws IOException {
@@ -89,8 +88,8 @@ public record RunFolder(Path root) {
 
     public List<HostResult> hostResults() throws IOException {
         var results = new ArrayList<HostResult>();
-        for (int member : Workload.ALL_MEMBERS) {
-            Json.readIfPresent(hostResultFile(member), HostResult.class).ifPresent(results::add);
+        for (int node = 0, count = plan().nodeCount(); node < count; node++) {
+            Json.readIfPresent(hostResultFile(node), HostResult.class).ifPresent(results::add);
         }
         return results;
     }

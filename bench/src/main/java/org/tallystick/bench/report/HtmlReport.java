@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.workload.Workload;
 
 /** The report as one page that needs no other file and no network. */
 public final class HtmlReport {
@@ -187,8 +188,13 @@ public final class HtmlReport {
         Chart chart = Chart.linear(report, title);
         report.members()
                 .forEach(member -> chart.line(
-                        "member " + member.member(), member.seconds().stream().mapToDouble(value)));
+                        nameOf(member.member()), member.seconds().stream().mapToDouble(value)));
         page.append(chart.html());
+    }
+
+    private static String nameOf(int node) {
+        int group = node / Workload.MEMBERS;
+        return "member " + node % Workload.MEMBERS + (group == 0 ? "" : " in group " + group);
     }
 
     private static String tag(String name, String html) {

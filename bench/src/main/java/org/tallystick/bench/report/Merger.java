@@ -261,8 +261,8 @@ public final class Merger {
     private List<String> problems(List<HostResult.MemberSeries> members) {
         var problems = new ArrayList<String>();
         hosts.stream().map(HostResult::problem).filter(Objects::nonNull).forEach(problems::add);
-        if (members.size() < Workload.MEMBERS) {
-            problems.add("Only %d members' measurements are here. Copy the results folder of every machine."
+        if (members.size() < plan.nodeCount()) {
+            problems.add("Only %d nodes' measurements are here. Copy the results folder of every machine."
                     .formatted(members.size()));
         }
         return problems;

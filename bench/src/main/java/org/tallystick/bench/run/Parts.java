@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Nodes;
@@ -58,15 +59,21 @@ abstract class Parts {
     void prepare(
             @Parameters(paramLabel = "WORKLOAD.yaml") Path workload,
             @Mixin Dir dir,
-            @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Where members 0 to 6 will run.")
+            @Option(
+                            names = "--hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "Where members 0 to 6 will run: once, or group by group.")
                     @Nullable
                     List<String> hosts,
             @Mixin PlanOptions options)
             throws IOException {
-        if (hosts != null && hosts.size() != Workload.MEMBERS) {
-            throw new IllegalArgumentException("--hosts needs seven names, one for each member. A name may repeat.");
-        }
+
         Plan plan = options.plan(workload, hosts == null ? List.of() : hosts);
+        if (hosts != null && hosts.size() != Workload.MEMBERS && hosts.size() != plan.nodeCount()) {
+            throw new IllegalArgumentException(
+                    "--hosts needs seven names, one for each member, or seven for each group. A name may repeat.");
+        }
         prepare(dir.folder(), plan);
         System.out.printf(
                 "Prepared %s for load processes 0 to %d. It holds every member's private keys.%n",
@@ -79,7 +86,7 @@ abstract class Parts {
         }
         Json.write(folder.planFile(), plan);
         Files.createDirectories(folder.exchange());
-        Targets.named(plan.target()).prepare(folder.exchange(), plan.workload(), plan.hosts());
+        Targets.named(plan.target()).prepare(folder.exchange(), plan.workload(), plan.groups(), plan.hosts());
     }
 
     @Command(name = "nodes", description = "Runs members on this machine, with their faults, until it is stopped.")
@@ -87,6 +94,8 @@ abstract class Parts {
             @Mixin Dir dir,
             @Option(names = "--members", split = ",", paramLabel = "M", description = "Default: all seven.") @Nullable
                     List<Integer> given,
+            @Option(names = "--groups", split = ",", paramLabel = "G", description = "Default: all groups.") @Nullable
+                    List<Integer> givenGroups,
             @Option(
                             names = "--logs",
                             paramLabel = "DIR",
@@ -99,11 +108,20 @@ abstract class Parts {
             throw new IllegalArgumentException("Members are numbered from 0 to 6.");
         }
         RunFolder folder = dir.folder();
+        List<Integer> allGroups =
+                IntStream.range(0, folder.plan().groups()).boxed().toList();
+        List<Integer> groups = givenGroups == null ? allGroups : givenGroups;
+        if (!allGroups.containsAll(groups)) {
+            throw new IllegalArgumentException("This run's groups are " + allGroups + ".");
+        }
+        List<Integer> here = groups.stream()
+                .flatMap(group -> members.stream().map(member -> group * Workload.MEMBERS + member))
+                .toList();
         Workload workload = folder.plan().workload();
         Path data = Files.createDirectories(folder.root().resolve("data"));
         Path logFolder = Files.createDirectories(logs == null ? folder.root().resolve("logs") : logs.toAbsolutePath());
-        try (Nodes nodes = Targets.of(folder).startNodes(folder.exchange(), workload, members, data, logFolder)) {
-            new NodeHost(folder, new Layout(workload), nodes, members, data).run();
+        try (Nodes nodes = Targets.of(folder).startNodes(folder.exchange(), workload, here, data, logFolder)) {
+            new NodeHost(folder, new Layout(workload), nodes, here, data).run();
             System.err.println("The load is over. Stop this command once the log has been read back.");
             Thread.sleep(Long.MAX_VALUE);
         }

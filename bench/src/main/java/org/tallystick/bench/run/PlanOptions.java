@@ -26,6 +26,9 @@ final class PlanOptions {
     @Option(names = "--target", paramLabel = "NAME", description = "tallystick (the default), kafka or kafka-fsync.")
     private String target = "tallystick";
 
+    @Option(names = "--groups", paramLabel = "N", description = "How many groups of seven nodes. Default: 1.")
+    private int groups = 1;
+
     @Option(names = "--share-verification", description = "Clients in one process share checked certificates.")
     private boolean shareVerification;
 
@@ -45,9 +48,15 @@ final class PlanOptions {
         Workload workload = written.withScales(
                 positive("--scale", scale, written.scale()),
                 positive("--client-scale", clientScale, written.clientScale()));
+        positive("--groups", groups, 1);
+        if (groups > 1 && !target.equals("tallystick")) {
+            throw new IllegalArgumentException("Only the tallystick target has groups.");
+        }
         long files = Math.max(100, Machine.openFileLimit() - SPARE_FILES);
-        var cohorts =
-                new Cohorts(new Layout(workload), files / Targets.named(target).filesPerClient(), Machine.cores());
+        var cohorts = new Cohorts(
+                new Layout(workload),
+                files / (Targets.named(target).filesPerClient() * (long) groups),
+                Machine.cores());
         positive("--load-processes", loadProcesses, 1);
         return new Plan(
                 workloadFile.getFileName().toString().replaceFirst("\\.ya?ml$", ""),
@@ -55,6 +64,7 @@ final class PlanOptions {
                 workload.scale(),
                 workload.clientScale(),
                 target,
+                groups,
                 shareVerification,
                 cohorts.choose(loadProcesses),
                 hosts,

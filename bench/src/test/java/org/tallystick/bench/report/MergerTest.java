@@ -66,6 +66,7 @@ class MergerTest {
                 1,
                 1,
                 "tallystick",
+                1,
                 false,
                 List.of(Cohort.everyone(1)),
                 List.of(),

@@ -134,7 +134,7 @@ public final class ClientEngine {
         return result;
     }
 
-    private CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+    public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         var result = new CompletableFuture<List<MemberStatus>>();
         var answers = new TreeMap<Integer, NodeStatus>();
         Survey.run(

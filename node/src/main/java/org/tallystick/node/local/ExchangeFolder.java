@@ -50,6 +50,32 @@ public final class ExchangeFolder {
         return roster.members().size();
     }
 
+    /** Nodes are numbered group by group, so in group 0 a node's number is its member's. */
+    public int nodeCount() {
+        return size() * roster.groups().size();
+    }
+
+    public int nodeNumber(int member, int group) {
+        return group * size() + member;
+    }
+
+    public int memberOf(int node) {
+        return node % size();
+    }
+
+    public int groupOf(int node) {
+        return node / size();
+    }
+
+    /** How many nodes have the same host as this one. */
+    int nodesOnMachineOf(int member, int group) {
+        String host = roster.group(group).node(member).peerAddress().host();
+        return (int) roster.groups().stream()
+                .flatMap(other -> other.nodes().stream())
+                .filter(node -> node.peerAddress().host().equals(host))
+                .count();
+    }
+
     public Path rosterFile() {
         return path.resolve(ROSTER);
     }

@@ -120,11 +120,7 @@ public final class Founding {
     /** Nodes on one machine share its disk. */
     private static void writeConfig(ExchangeFolder exchange, int member, int group) {
         Roster roster = exchange.roster();
-        String host = roster.group(group).node(member).peerAddress().host();
-        long nodesOnMachine = roster.groups().stream()
-                .flatMap(other -> other.nodes().stream())
-                .filter(node -> node.peerAddress().host().equals(host))
-                .count();
+        int nodesOnMachine = exchange.nodesOnMachineOf(member, group);
         Path file = exchange.configFile(member, group);
         JsonFile.write(
                 file,

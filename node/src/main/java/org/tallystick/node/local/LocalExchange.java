@@ -15,7 +15,7 @@ import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.transport.config.ClientProfile;
 
-/** The nodes of an {@link ExchangeFolder}, as real processes. None outlives this process. Thread-safe. */
+/** The nodes of an {@link ExchangeFolder}, as real processes, by {@link ExchangeFolder#nodeNumber number}. None outlives this process. Thread-safe. */
 public final class LocalExchange implements AutoCloseable {
     /** Enough for ten nodes starting on two busy cores. */
     private static final Duration START_PATIENCE = Duration.ofMinutes(2);
@@ -30,8 +30,8 @@ public final class LocalExchange implements AutoCloseable {
     /** Starts nothing: call {@link #startAll}, or start the {@link #node}s that belong on this machine. */
     public LocalExchange(ExchangeFolder folder, Launch launch) {
         this.folder = folder;
-        nodes = IntStream.range(0, folder.size())
-                .mapToObj(member -> new LocalNode(folder, member, launch))
+        nodes = IntStream.range(0, folder.nodeCount())
+                .mapToObj(node -> new LocalNode(folder, folder.memberOf(node), folder.groupOf(node), launch))
                 .toList();
         probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
     }
@@ -58,8 +58,8 @@ public final class LocalExchange implements AutoCloseable {
         return folder.roster();
     }
 
-    public LocalNode node(int member) {
-        return nodes.get(member);
+    public LocalNode node(int number) {
+        return nodes.get(number);
     }
 
     public List<LocalNode> nodes() {
@@ -69,9 +69,7 @@ public final class LocalExchange implements AutoCloseable {
     /** Starts those that are not running, and returns once every member is current. */
     public void startAll() {
         nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
-        for (int member = 0; member < nodes.size(); member++) {
-            awaitCurrent(member);
-        }
+        IntStream.range(0, nodes.size()).forEach(this::awaitCurrent);
     }
 
     /** kill -9 of all at the same moment. */
@@ -80,24 +78,25 @@ public final class LocalExchange implements AutoCloseable {
     }
 
     /** Empty if the node does not answer. */
-    public Optional<NodeStatus> status(int member, boolean withViews) {
+    public Optional<NodeStatus> status(int node, boolean withViews) {
         try {
-            return Optional.of(probe.ask(member, withViews, STATUS_TIMEOUT).join());
+            return Optional.of(probe.ask(folder.memberOf(node), folder.groupOf(node), withViews, STATUS_TIMEOUT)
+                    .join());
         } catch (CompletionException noAnswer) {
             return Optional.empty();
         }
     }
 
-    public NodeStatus awaitCurrent(int member) {
-        return await(member, "current", status -> status.standing() == Standing.CURRENT);
+    public NodeStatus awaitCurrent(int node) {
+        return await(node, "current", status -> status.standing() == Standing.CURRENT);
     }
 
     /** @throws IllegalStateException if the node ends, or two minutes pass, before its status meets the condition */
-    public NodeStatus await(int member, String description, Predicate<NodeStatus> condition) {
-        LocalNode node = node(member);
+    public NodeStatus await(int number, String description, Predicate<NodeStatus> condition) {
+        LocalNode node = node(number);
         long deadline = System.nanoTime() + START_PATIENCE.toNanos();
         while (true) {
-            Optional<NodeStatus> status = status(member, false);
+            Optional<NodeStatus> status = status(number, false);
             if (status.filter(condition).isPresent()) {
                 return status.get();
             }
@@ -107,7 +106,7 @@ public final class LocalExchange implements AutoCloseable {
             if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
                 throw new IllegalStateException("The node of " + node.name() + " did not become " + description
                         + ". Its status: " + status.map(NodeStatus::toString).orElse("no answer") + ". See "
-                        + folder.logFile(member));
+                        + folder.logFile(node.member(), node.group()));
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }

@@ -22,18 +22,28 @@ public final class LocalNode {
 
     private final ExchangeFolder folder;
     private final int member;
+    private final int group;
     private final List<String> unexpectedExits = new ArrayList<>();
     private Launch launch;
     private @Nullable TiedProcess running;
 
-    LocalNode(ExchangeFolder folder, int member, Launch launch) {
+    LocalNode(ExchangeFolder folder, int member, int group, Launch launch) {
+        this.group = group;
         this.folder = folder;
         this.member = member;
         this.launch = launch;
     }
 
     public String name() {
-        return folder.roster().memberName(member);
+        return folder.roster().memberName(member) + (group == 0 ? "" : " in group " + group);
+    }
+
+    public int member() {
+        return member;
+    }
+
+    public int group() {
+        return group;
     }
 
     /** Starts it as it was last started. Returns without waiting for it to be ready. */
@@ -48,12 +58,16 @@ public final class LocalNode {
         launch = how;
         try {
             // A killed process leaves its unpacked native libraries behind.
-            Path temporary = folder.memberFolder(member).resolve("tmp");
+            Path temporary = folder.nodeFolder(member, group).resolve("tmp");
             deleteTree(temporary);
             Files.createDirectories(temporary);
-            KeyFile.makePrivate(folder.keyFile(member));
+            KeyFile.makePrivate(folder.keyFile(member, group));
             running = TiedProcess.start(
-                    how.command(folder.configFile(member), temporary, folder.size()), folder.logFile(member));
+                    how.command(
+                            folder.configFile(member, group),
+                            temporary,
+                            Math.max(folder.size(), folder.nodesOnMachineOf(member, group))),
+                    folder.logFile(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the node of " + name(), e);
         }
@@ -81,7 +95,7 @@ public final class LocalNode {
     public synchronized void wipe() {
         kill();
         try {
-            deleteTree(folder.dataFolder(member));
+            deleteTree(folder.dataFolder(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot delete the data of " + name(), e);
         }
@@ -104,7 +118,8 @@ public final class LocalNode {
     public synchronized boolean isRunning() {
         if (running != null && !running.process().isAlive()) {
             unexpectedExits.add("The node of " + name() + " ended with code "
-                    + running.process().exitValue() + ". The end of " + folder.logFile(member) + ":\n" + logTail());
+                    + running.process().exitValue() + ". The end of " + folder.logFile(member, group) + ":\n"
+                    + logTail());
             running = null;
         }
         return running != null;
@@ -123,7 +138,7 @@ public final class LocalNode {
     /** All that its processes have printed. */
     public String log() {
         try {
-            return new String(Files.readAllBytes(folder.logFile(member)), StandardCharsets.UTF_8);
+            return new String(Files.readAllBytes(folder.logFile(member, group)), StandardCharsets.UTF_8);
         } catch (IOException e) {
             return "(no log: " + e + ")";
         }

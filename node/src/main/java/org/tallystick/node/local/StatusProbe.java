@@ -17,7 +17,7 @@ import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.config.ClientProfile;
 
-/** Asks nodes of group 0 for their status, over a new connection each time. Thread-safe. */
+/** Asks nodes for their status, over a new connection each time. Thread-safe. */
 public final class StatusProbe implements AutoCloseable {
     private final Transport transport = new Transport("status-probe", 1);
     private final Identity identity;
@@ -27,12 +27,12 @@ public final class StatusProbe implements AutoCloseable {
     }
 
     /** Fails with a {@link TransportException} or a {@code TimeoutException} if the node does not answer. */
-    public CompletableFuture<NodeStatus> ask(int member, boolean withViews, Duration timeout) {
+    public CompletableFuture<NodeStatus> ask(int member, int group, boolean withViews, Duration timeout) {
         var answer = new CompletableFuture<NodeStatus>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
         Connection connection = transport.connect(
                 transport.nextLoop(),
                 identity,
-                new Peer.Node(0, member),
+                new Peer.Node(group, member),
                 LinkLimits.CLIENT.withHandshakeTimeout(timeout),
                 new Query(withViews, answer));
         answer.whenComplete((_, _) -> connection.close());

@@ -25,7 +25,7 @@ public final class KafkaTarget implements Target {
     }
 
     @Override
-    public void prepare(Path folder, Workload workload, List<String> hosts) throws IOException {
+    public void prepare(Path folder, Workload workload, int groups, List<String> hosts) throws IOException {
         KafkaLimits.requireSupported(workload);
         KafkaLimits.ofThisMachine(hosts.isEmpty()).requireRoomFor(workload);
         var brokers = new ArrayList<String>();

@@ -41,18 +41,19 @@ final class TallystickNodes implements Nodes {
 
     private final FaultyExchange exchange;
     private final ClientRuntime runtime = new ClientRuntime(1);
-    /** By member. They stay connected, because a node under strain is slow to take new connections. */
+    /** By node. They stay connected, because a node under strain is slow to take new connections. */
     private final Map<Integer, TallyClient> watchers = new TreeMap<>();
 
     private final Map<Integer, NodeCounters> counters = new TreeMap<>();
     private final Map<Integer, ActiveFault> faults = new ConcurrentHashMap<>();
 
-    TallystickNodes(ExchangeFolder folder, Workload workload, List<Integer> members, Path logs) throws IOException {
-        for (int member : members) {
-            Path kept = logs.resolve("member-" + member + ".log");
+    TallystickNodes(ExchangeFolder folder, Workload workload, List<Integer> nodes, Path logs) throws IOException {
+        for (int node : nodes) {
+            Path kept = logs.resolve("member-" + node + ".log");
+            Path log = folder.logFile(folder.memberOf(node), folder.groupOf(node));
             Files.writeString(kept, "");
-            Files.deleteIfExists(folder.logFile(member));
-            Files.createSymbolicLink(folder.logFile(member), kept);
+            Files.deleteIfExists(log);
+            Files.createSymbolicLink(log, kept);
         }
         exchange = FaultyExchange.launch(
                 ExchangePlan.of(folder.path(), Workload.MEMBERS)
@@ -60,16 +61,18 @@ final class TallystickNodes implements Nodes {
                                 .map(FaultSpec::action)
                                 .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
-                        .withJvmOptions(javaOptions(members.size())),
-                members);
+                        .withJvmOptions(javaOptions(nodes.size())),
+                nodes);
 
-        for (int member : members) {
+        for (int node : nodes) {
             watchers.put(
-                    member,
+                    node,
                     runtime.connect(
-                            folder.issue(member, "watcher"),
-                            ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(STATUS_TIMEOUT)));
-            counters.put(member, new NodeCounters(() -> status(member, false), () -> pid(member)));
+                            folder.issue(folder.memberOf(node), "watcher"),
+                            ClientOptions.DEFAULT
+                                    .withOnlyMember(folder.memberOf(node))
+                                    .withRequestTimeout(STATUS_TIMEOUT)));
+            counters.put(node, new NodeCounters(() -> status(node, false), () -> pid(node)));
         }
     }
 
@@ -104,25 +107,25 @@ final class TallystickNodes implements Nodes {
     }
 
     @Override
-    public OptionalLong pid(int member) {
-        return exchange.pid(member);
+    public OptionalLong pid(int node) {
+        return exchange.pid(node);
     }
 
     @Override
-    public Path dataFolder(int member) {
-        return exchange.dataFolder(member);
+    public Path dataFolder(int node) {
+        return exchange.dataFolder(node);
     }
 
     @Override
-    public Counters counters(int member) {
-        return Objects.requireNonNull(counters.get(member)).read();
+    public Counters counters(int node) {
+        return Objects.requireNonNull(counters.get(node)).read();
     }
 
     /** Goes by the middle view among the nodes that answer promptly, as one may be behind and another ahead. */
     @Override
     public int[] leaders(List<TopicSpec> topics) throws InterruptedException {
         BlockingQueue<NodeStatus> arriving = new LinkedBlockingQueue<>();
-        counters.keySet().forEach(member -> status(member, true).thenAccept(arriving::add));
+        counters.keySet().forEach(node -> status(node, true).thenAccept(arriving::add));
         var answers = new ArrayList<NodeStatus>();
         NodeStatus first = arriving.poll(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (first != null) {
@@ -137,9 +140,9 @@ final class TallystickNodes implements Nodes {
     }
 
     /** Fails if the node does not answer. */
-    private CompletableFuture<NodeStatus> status(int member, boolean withViews) {
-        return Objects.requireNonNull(watchers.get(member))
-                .status(withViews)
+    private CompletableFuture<NodeStatus> status(int node, boolean withViews) {
+        return Objects.requireNonNull(watchers.get(node))
+                .statusOf(exchange.folder().groupOf(node), withViews)
                 .thenApply(answers -> answers.stream()
                         .map(MemberStatus::status)
                         .filter(Objects::nonNull)

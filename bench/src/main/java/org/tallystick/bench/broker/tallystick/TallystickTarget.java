@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.tallystick.bench.broker.Clients;
 import org.tallystick.bench.broker.Nodes;
 import org.tallystick.bench.broker.Target;
@@ -13,17 +14,19 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
-/** An exchange of seven members with one node each. */
+/** An exchange of seven members with one node each in every group. */
 public final class TallystickTarget implements Target {
     /** On named hosts, member m listens on these ports plus m, so that members can share a host. */
     private static final int FIRST_PEER_PORT = 7100;
 
     private static final int FIRST_CLIENT_PORT = 7200;
+    /** And this much higher in each further group. */
+    private static final int PORTS_PER_GROUP = 200;
 
     @Override
-    public void prepare(Path folder, Workload workload, List<String> hosts) {
+    public void prepare(Path folder, Workload workload, int groups, List<String> hosts) {
         if (hosts.isEmpty()) {
-            Founding.onLoopback(folder, Workload.MEMBERS);
+            Founding.onLoopback(folder, Workload.MEMBERS, groups);
             return;
         }
         Founding.found(
@@ -32,9 +35,17 @@ public final class TallystickTarget implements Target {
                 Workload.ALL_MEMBERS.stream()
                         .map(member -> new Founding.Site(
                                 Founding.usualName(member),
-                                new Address(hosts.get(member), FIRST_PEER_PORT + member),
-                                new Address(hosts.get(member), FIRST_CLIENT_PORT + member)))
+                                IntStream.range(0, groups)
+                                        .mapToObj(group -> portsOf(member, group, hosts))
+                                        .toList()))
                         .toList());
+    }
+
+    private static Founding.Ports portsOf(int member, int group, List<String> hosts) {
+        String host = hosts.get((group * Workload.MEMBERS + member) % hosts.size());
+        int offset = group * PORTS_PER_GROUP + member;
+        return new Founding.Ports(
+                new Address(host, FIRST_PEER_PORT + offset), new Address(host, FIRST_CLIENT_PORT + offset));
     }
 
     /** The nodes keep their data where their configuration says, which is inside {@code folder}. */
