@@ -103,6 +103,11 @@ public final class Auditor {
             for (JournalRecord record : records) {
                 synced.get(member).apply(record);
                 noteGovernance(member);
+                if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !isPresent) {
+                    // What it forgot no longer matters, so a later start needs no witness of it.
+                    highestCounterSent[member] = Math.min(
+                            highestCounterSent[member], synced.get(member).counter());
+                }
                 if (record instanceof JournalRecord.Skipped(LogStart start)) {
                     retention.onJump(cast.nameOf(member), start);
                 }
