@@ -28,6 +28,14 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--threads", description = "Default: one for each core.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
+    private int groups = 1;
+
+    @Option(
+            names = "--costs",
+            description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
+    private boolean showsCosts;
+
     @Option(names = "--trace", description = "Print all that happens. For one seed.")
     private boolean traces;
 
@@ -43,10 +51,15 @@ public final class Main implements Callable<Integer> {
         var range = SEEDS.matcher(seeds);
         long first = range.matches() ? Long.parseLong(range.group(1)) : 0;
         long last = !range.matches() ? -1 : range.group(2) == null ? first : Long.parseLong(range.group(2));
-        if (last < first || threads < 1 || (traces && last > first)) {
-            System.err.println("Give one seed or a rising range, such as 42 or 1..10000, and at least one thread."
-                    + " --trace takes one seed.");
+        if (last < first || threads < 1 || groups < 1 || (traces && last > first)) {
+            System.err.println(
+                    "Give one seed or a rising range, such as 42 or 1..10000, and at least one thread and group."
+                            + " --trace takes one seed.");
             return 2;
+        }
+        if (showsCosts) {
+            System.out.println(GroupCosts.measure(7, groups).describe());
+            return 0;
         }
         var scoreboard = new Scoreboard(last - first + 1);
         var next = new AtomicLong(first);
@@ -69,7 +82,7 @@ public final class Main implements Callable<Integer> {
 
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(seed, traces ? System.out::println : null);
+            return Simulation.run(seed, groups, traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

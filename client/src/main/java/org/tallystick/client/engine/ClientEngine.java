@@ -58,7 +58,9 @@ public final class ClientEngine {
     /** @param onReleased gets each message's {@link Pending#costBytes} once the engine has let go of it */
     public PublisherEngine newPublisher(PublisherOptions options, IntConsumer onReleased) {
         // Deriving the keys takes as long as dozens of publishes, so the first message should not pay for it.
-        context.tagKeys(0);
+        if (context.roster.groups().size() == 1) {
+            context.tagKeys(0);
+        }
         return new PublisherEngine(context, routes, topics, options, onReleased);
     }
 
@@ -132,7 +134,7 @@ public final class ClientEngine {
         return result;
     }
 
-    private CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+    public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         var result = new CompletableFuture<List<MemberStatus>>();
         var answers = new TreeMap<Integer, NodeStatus>();
         Survey.run(
