@@ -1,6 +1,8 @@
 package org.tallystick.consensus;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -27,16 +29,18 @@ final class GovernanceFollower {
     private final Partitions partitions;
     private final Peers peers;
     private final Heartbeats heartbeats;
+    /** The height that each of the next two flushes will put on the disk. The log may grow during every one of them. */
+    private final Map<Long, Long> heightByFlush = new HashMap<>();
+
     private long steps;
     private long syncedHeight;
-    private long syncedByFlush;
 
     GovernanceFollower(Context context, Partitions partitions, Peers peers, Heartbeats heartbeats) {
         this.context = context;
         this.partitions = partitions;
         this.peers = peers;
         this.heartbeats = heartbeats;
-        onFlushed();
+        onSynced(partitions.governanceHeight());
     }
 
     /** Once for each heartbeat. */
@@ -95,17 +99,22 @@ final class GovernanceFollower {
             partitions.applyGovernance(batch);
         }
         context.outbox.record(new JournalRecord.Adopted(range.certificate()));
-        syncedByFlush = context.outbox.flushOfLatestRecord();
+        heightByFlush.put(context.outbox.flushOfLatestRecord(), partitions.governanceHeight());
         context.effects.certified(range.batches(), () -> range);
     }
 
     /** Unlike other heights, this one is a promise, so peers hear of it only after the sync. */
     void onFlushed() {
-        if (syncedHeight < partitions.governanceHeight() && context.outbox.flushesDone() >= syncedByFlush) {
-            syncedHeight = partitions.governanceHeight();
-            heartbeats.announceGovernance(syncedHeight);
-            raiseSharedHeight();
+        Long height = heightByFlush.remove(context.outbox.flushesDone());
+        if (height != null) {
+            onSynced(height);
         }
+    }
+
+    private void onSynced(long height) {
+        syncedHeight = height;
+        heartbeats.announceGovernance(height);
+        raiseSharedHeight();
     }
 
     /** Heights are listed by partition, so that of the governance log comes first if at all. */

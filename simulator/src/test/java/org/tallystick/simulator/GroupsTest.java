@@ -111,6 +111,18 @@ class GroupsTest {
     }
 
     @Test
+    void aStreamOfNewTopicsDoesNotStopAGroupWithSlowDisks() {
+        Topic topic = create();
+        PublisherApp publisher = publishAndRead(topic);
+        leaf.machines().forEach(machine -> machine.drives().setSyncTime(300 * World.MILLISECOND));
+        createTenASecondFor(13);
+
+        Publication late = publisher.publish(topic, 0, "late", 0);
+        createTenASecondFor(4);
+        assertThat(late.isAcknowledged()).isTrue();
+    }
+
+    @Test
     void aWipedNodeRejoinsFromItsOwnGroupAlone() {
         Topic topic = create();
         publishAndRead(topic);
@@ -138,6 +150,13 @@ class GroupsTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyPromiseHoldsThroughAStormInEachOfThreeGroups(long seed) {
         assertThat(Simulation.run(seed, 3, null).violation()).isNull();
+    }
+
+    private void createTenASecondFor(int seconds) {
+        for (int i = 0; i < 10 * seconds; i++) {
+            create();
+            exchange.runFor(SECOND / 10);
+        }
     }
 
     private void create(int count) {
