@@ -75,7 +75,8 @@ final class RosterCommand {
             System.out.println("\nThe keys and addresses of "
                     + roster.memberName(MemberFile.read(mine).placeIn(roster)) + " are exactly those in " + mine + ".");
         }
-        System.out.println("\nFingerprint: " + roster.exchange());
+        System.out.println("\nAddresses:   " + draft.addressesHash());
+        System.out.println("Fingerprint: " + roster.exchange());
     }
 
     @Command(description = "4. Each member: sign the draft, once all the others have told you the same fingerprint.")
@@ -121,7 +122,8 @@ final class RosterCommand {
                     + String.join(", ", sealed.yetToSign()) + ".");
         }
         sealed.write(NewFiles.require(out));
-        System.out.println("Wrote " + out + ", signed by all. Send it to every member.");
+        System.out.println(
+                "Wrote " + out + ", signed by all. Send it to every member, to inspect and to compare its addresses.");
     }
 
     static SigningKey readAuthority(Path file) {

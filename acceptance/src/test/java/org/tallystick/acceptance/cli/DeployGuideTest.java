@@ -187,6 +187,26 @@ class DeployGuideTest {
     }
 
     @Test
+    void aSealerWhoReroutesOneMembersLinkToAnotherShowsInTheAddresses() throws IOException {
+        String port = variablesOf("line").get("PEER_PORT");
+        run("bank", "office", "sed s/127.0.0.1:" + port + "/proxy:1/ roster.json > rerouted.json")
+                .succeeded();
+
+        String shown = " --mine $MEMBER.member | grep ^Addresses:";
+        String others = run("line", "office", "tally roster inspect roster.json" + shown)
+                .succeeded()
+                .out();
+        assertThat(run("bank", "office", "tally roster inspect roster.json" + shown)
+                        .succeeded()
+                        .out())
+                .isEqualTo(others);
+        assertThat(run("bank", "office", "tally roster inspect rerouted.json" + shown)
+                        .succeeded()
+                        .out())
+                .isNotEqualTo(others);
+    }
+
+    @Test
     void aRosterCannotBeSealedOrRunWithoutEverySignature() throws IOException {
         run(VOLUNTEER, "office", "tally roster seal draft.json {customs,bank,port,port}.signature --out short.json")
                 .failedSaying("Still missing: line.");

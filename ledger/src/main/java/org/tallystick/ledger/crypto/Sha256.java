@@ -17,7 +17,8 @@ public final class Sha256 {
         ROSTER,
         TAG_KEY,
         CHECKED_SIGNATURE,
-        CHECKPOINT
+        CHECKPOINT,
+        ADDRESSES
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

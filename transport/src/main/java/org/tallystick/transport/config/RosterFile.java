@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
@@ -58,6 +59,21 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
                 .filter(member -> signatures.stream().noneMatch(signature -> signature.member() == member))
                 .mapToObj(roster::memberName)
                 .toList();
+    }
+
+    /**
+     * For members to compare. Neither the fingerprint nor a signature covers addresses, so whoever passes the file on could
+     * otherwise lead the others' connections through a machine of its own, and cut them at will.
+     */
+    public Digest addressesHash() {
+        return Sha256.hash(Sha256.Domain.ADDRESSES, out -> {
+            out.put(roster.exchange());
+            for (Group group : roster.groups()) {
+                group.nodes()
+                        .forEach(node -> out.string(node.peerAddress().toString())
+                                .string(node.clientAddress().toString()));
+            }
+        });
     }
 
     public void write(Path file) {
