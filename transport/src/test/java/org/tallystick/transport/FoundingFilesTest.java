@@ -73,6 +73,21 @@ class FoundingFilesTest {
     }
 
     @Test
+    void aRosterThatReroutesAnotherMemberPassesEveryCheckButHasOtherAddresses() {
+        NodeEntry second = members.get(0).nodes().get(1);
+        var rerouted = new NodeEntry(second.keys(), new Address("proxy", 1), second.clientAddress());
+        new RosterFile(
+                        withFirstMember(
+                                members.get(0).member(), members.get(0).nodes().get(0), rerouted),
+                        signatures)
+                .write(file);
+
+        assertThat(members.get(1).placeIn(RosterFile.readSigned(file))).isEqualTo(1);
+        assertThat(RosterFile.readDraft(file).addressesHash())
+                .isNotEqualTo(new RosterFile(roster, signatures).addressesHash());
+    }
+
+    @Test
     void aMemberSignsNoRosterThatMisstatesIt() {
         Member own = members.get(0).member();
         NodeEntry first = members.get(0).nodes().get(0);
