@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.concurrent.TimeUnit;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +21,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show what each node says about itself. Exits 1 if publishing cannot work.")
 final class StatusCommand implements Callable<Integer> {
-    @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
+    private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
+
+@Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;
 
     @Mixin
@@ -28,8 +32,10 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (TallyClient client = profile.connect()) {
-            Roster roster = client.roster();
-            List<MemberStatus> nodes = client.status(false).join();
+            // Only the governance log knows of added groups. If it cannot be read, the founding ones are shown.
+client.listTopics().orTimeout(GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS).handle((_, _) -> null).join();
+List<MemberStatus> nodes = client.status(false).join();
+Roster roster = client.roster(); 
             if (json) {
                 System.out.println(
                         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(nodes));

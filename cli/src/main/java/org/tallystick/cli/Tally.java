@@ -26,7 +26,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             StatusCommand.class,
             KeysCommand.class,
-            RosterCommand.class,
+            RosterCommand.class, GroupCommand.class,
             CredentialCommand.class,
             NodeCommand.class
         },

@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.stream.Collectors;
+
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
@@ -38,8 +40,9 @@ final class TopicCommand {
                             description =
                                     "Every member checks every signature, so that no sender can disown a message. Slower.")
                     boolean checksSignatures,
-            @Mixin ProfileOptions profile) {
-        var request = new CreateTopic(name, partitions, new Retention(millis, bytes), checksSignatures);
+@Option(names = "--spread", paramLabel = "N", defaultValue = "1", description = "Spread its partitions over up to N groups, if it is too busy for one. Default: 1.") int spread,
+@Mixin ProfileOptions profile) {
+        var request = new CreateTopic(name, partitions, new Retention(millis, bytes), checksSignatures, spread);
         try (TallyClient client = profile.connect()) {
             TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
@@ -74,7 +77,7 @@ final class TopicCommand {
             var table = new Table("TOPIC", "PARTITIONS", "RETENTION", "PARTITION IDS", "GROUP");
             for (Topic topic : list.topics()) {
                 String ids = topic.firstPartition() + "-" + topic.partitionId(topic.partitionCount() - 1);
-                table.add(topic.name(), topic.partitionCount(), describe(topic.retention()), ids, topic.group());
+                table.add(topic.name(), topic.partitionCount(), describe(topic.retention()), ids, topic.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
             }
             table.print();
             if (list.possiblyStale()) {

@@ -37,6 +37,8 @@ final class Driver implements Runnable {
     /** Touch it only within an input. */
     final ClientEngine engine;
 
+    final TlsNetwork network;
+
     private final Loop loop;
     private final Timers timers;
     private final boolean ownsSockets;
@@ -64,11 +66,11 @@ final class Driver implements Runnable {
         this.loop = timers.loop;
         this.timers = timers;
         this.ownsSockets = sockets.equals(loop);
-        var network = new TlsNetwork(
+        this.network = new TlsNetwork(
                 transport,
                 sockets,
                 identity,
-                receiver -> new FrameReader(this, receiver, helpers, identity.roster(), proofs));
+                (roster, receiver) -> new FrameReader(this, receiver, helpers, roster, proofs));
         this.engine =
                 new ClientEngine(identity, options.withProofs(proofs), network, new SplittableRandom(SEEDS.nextLong()));
     }

@@ -23,6 +23,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
 
@@ -66,8 +67,9 @@ public final class TallyClient implements AutoCloseable {
         return connect(ClientProfile.read(profile), options);
     }
 
+    /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
     public Roster roster() {
-        return identity.roster();
+        return driver.network.roster();
     }
 
     public Publisher newPublisher(PublisherOptions options) {
@@ -122,7 +124,12 @@ public final class TallyClient implements AutoCloseable {
         return call(driver.engine::listTopics);
     }
 
-    /** Asks every node about itself. */
+    /** Adds a group to the exchange, unless this very charter has already. Its nodes should be running: it takes the next topics. */
+    public CompletableFuture<Roster> addGroup(Charter charter) {
+        return call(() -> driver.engine.addGroup(charter));
+    }
+
+    /** Asks every node in the {@link #roster} about itself. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
         return call(() -> driver.engine.status(withViews));
     }

@@ -1,8 +1,9 @@
 package org.tallystick.client;
 
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.engine.Network;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -15,9 +16,13 @@ final class TlsNetwork implements Network {
     private final Transport transport;
     private final Loop loop;
     private final org.tallystick.transport.Identity self;
-    private final Function<Receiver, ConnectionHandler> readers;
+    private final BiFunction<Roster, Receiver, ConnectionHandler> readers;
 
-    TlsNetwork(Transport transport, Loop loop, Identity identity, Function<Receiver, ConnectionHandler> readers) {
+    TlsNetwork(
+            Transport transport,
+            Loop loop,
+            Identity identity,
+            BiFunction<Roster, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
         this.self = org.tallystick.transport.Identity.ofApp(
@@ -25,10 +30,20 @@ final class TlsNetwork implements Network {
         this.readers = readers;
     }
 
+    /** Any thread may ask. */
+    Roster roster() {
+        return self.roster();
+    }
+
+    @Override
+    public void rosterGrew(Roster roster) {
+        self.learn(roster);
+    }
+
     @Override
     public Network.Connection connect(int group, int member, Receiver receiver) {
-        var connection =
-                transport.connect(loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(receiver));
+        var connection = transport.connect(
+                loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(roster(), receiver));
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {

@@ -8,6 +8,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -49,6 +50,9 @@ public interface Effects {
 
     /** The standing starts as {@link Standing#CATCHING_UP}. */
     void standingChanged(Standing standing);
+
+    /** The governance log has added groups, whose nodes may now connect. Also called while the replica is being made. */
+    default void rosterGrew(Roster roster) {}
 
     /** Something that an operator would want in the log. These are rare. */
     void note(String event);

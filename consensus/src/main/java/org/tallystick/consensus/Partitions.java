@@ -13,6 +13,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.Roster;
 
 /** The partitions that this node hosts, as the governance log has created them. */
 final class Partitions {
@@ -30,6 +31,7 @@ final class Partitions {
 
     private final ArrayDeque<Learned> recentGovernance = new ArrayDeque<>();
     private long settledGovernanceHeight;
+    private boolean isImpostor;
     /** In a following group: true while a partition that is new to this replica may be one that it once voted in. */
     boolean mayLackGovernance;
 
@@ -87,12 +89,30 @@ final class Partitions {
 
     private List<Partition> create(Batch batch, Map<Integer, RecoveredPartition> stored) {
         var created = new ArrayList<Partition>();
-        for (Topic topic : catalog.apply(batch)) {
-            for (int i = 0; topic.group() == context.seat.groupId() && i < topic.partitionCount(); i++) {
-                created.add(add(topic.partitionId(i), topic.createdAtHeight(), stored));
-            }
+        int groupsBefore = catalog.roster().groups().size();
+        List<Topic> topics = catalog.apply(batch);
+        if (catalog.roster().groups().size() > groupsBefore) {
+            onGroupsAdded(groupsBefore);
+        }
+        for (Topic topic : isImpostor ? List.<Topic>of() : topics) {
+            topic.partitionsIn(context.seat.groupId())
+                    .forEach(id -> created.add(add(id, topic.createdAtHeight(), stored)));
         }
         return created;
+    }
+
+    private void onGroupsAdded(int first) {
+        Seat seat = context.seat;
+        Roster roster = catalog.roster();
+        context.effects.rosterGrew(roster);
+        if (seat.groupId() >= first
+                && seat.groupId() < roster.groups().size()
+                && !roster.group(seat.groupId()).equals(seat.group())) {
+            isImpostor = true;
+            context.effects.note(
+                    "The governance log has added group " + seat.groupId()
+                            + " by another charter than this node's, so this node will host nothing. Start it with the charter that was added.");
+        }
     }
 
     private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {

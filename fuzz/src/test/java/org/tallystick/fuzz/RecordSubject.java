@@ -1,5 +1,7 @@
 package org.tallystick.fuzz;
 
+import org.tallystick.ledger.governance.AddGroup;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +43,7 @@ final class RecordSubject implements Subject {
         try {
             switch (Subject.choiceOf(input, 3)) {
                 case CONTENT -> Content.decode(bytes);
-                case COMMAND -> Decoding.strictly(bytes, CreateTopic::read);
+                case COMMAND -> Decoding.strictly(bytes, bytes.length > 0 && bytes[0] == 2 ? AddGroup::read : CreateTopic::read);
                 default ->
                     Subject.require(Arrays.equals(Position.decode(bytes).encode(), bytes), "a position has two forms");
             }

@@ -149,7 +149,7 @@ public final class Node implements AutoCloseable {
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(peers, parents, disk, peerReads, serving);
+        var effects = new NodeEffects(self, peers, parents, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import org.tallystick.transport.config.CharterFile;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import org.tallystick.consensus.Seat;
@@ -73,7 +75,9 @@ public record NodeConfig(
                     "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
                             + " replaced: get the right one, and do not copy the fingerprint from this one");
         }
-        var seat = new Seat(roster, in.integer("group", 0, roster.groups().size() - 1, 0), in.member("member", roster));
+        int group = in.integer("group", 0, in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1, 0);
+Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
+var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
         PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(in.path("keys")));
         if (!keys.publicKeys().equals(listed.keys())) {

@@ -1,5 +1,9 @@
 package org.tallystick.node;
 
+import org.tallystick.ledger.roster.Roster;
+
+import org.tallystick.transport.Identity;
+
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.Flush;
@@ -14,7 +18,7 @@ import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+record NodeEffects(Identity self, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
@@ -56,7 +60,10 @@ record NodeEffects(PeerSender peers, ParentLinks parents, DiskThread disk, PeerR
     }
 
     @Override
-    public void note(String event) {
+    public void rosterGrew(Roster roster) { self.learn(roster); }
+
+@Override
+public void note(String event) {
         LOG.info(event);
     }
 }

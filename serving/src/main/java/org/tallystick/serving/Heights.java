@@ -24,12 +24,10 @@ final class Heights {
         return checkingSignatures.get(partition);
     }
 
-    void add(Topic topic) {
+    void add(Topic topic, int group) {
         checkingSignatures.set(
                 topic.firstPartition(), topic.firstPartition() + topic.partitionCount(), topic.checksSignatures());
-        for (int index = 0; index < topic.partitionCount(); index++) {
-            raise(topic.partitionId(index), 0);
-        }
+        topic.partitionsIn(group).forEach(partition -> raise(partition, 0));
     }
 
     void raise(int partition, long height) {

@@ -58,7 +58,7 @@ public final class Serving {
         this.host = host;
         catalog = new Catalog(seat.roster());
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(heights::add));
+        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
             if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
                 governanceCommitted(partition.committed().height());
@@ -88,8 +88,8 @@ public final class Serving {
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
                 for (Topic topic : hostedTopics(batch)) {
-                    heights.add(topic);
-                    notice(shard -> shard.onTopic(topic));
+                    heights.add(topic, groupId);
+                    notice(shard -> shard.heights.add(topic, groupId));
                 }
             }
         }
@@ -159,7 +159,7 @@ public final class Serving {
 
     private List<Topic> hostedTopics(Batch governance) {
         return catalog.apply(governance).stream()
-                .filter(topic -> topic.group() == groupId)
+                .filter(topic -> topic.groups().contains(groupId))
                 .toList();
     }
 }

@@ -121,9 +121,7 @@ public final class Shard {
         nowMicros = thread.nowMicros();
     }
 
-    void onTopic(Topic topic) {
-        heights.add(topic);
-    }
+    
 
     void onPassed(SliceHeader slice) {
         for (Session session : acknowledgements.sessionsOf(slice.publisher())) {

@@ -52,7 +52,7 @@ record GroupCosts(
         long spreadMillis = (world.nowMicros() - createdMicros) / World.MILLISECOND;
 
         for (Topic topic : topics) {
-            PublisherApp publisher = exchange.publisherAt(topic.group() % members, true);
+            PublisherApp publisher = exchange.publisherAt(topic.groupOf(0) % members, true);
             IntStream.range(0, PARTITIONS)
                     .forEach(index -> publisher.publish(topic, index, topic.name() + "/" + index, 0));
             exchange.subscriberAt(0, topic);

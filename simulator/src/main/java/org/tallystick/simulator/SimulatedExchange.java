@@ -1,5 +1,9 @@
 package org.tallystick.simulator;
 
+import java.util.Objects;
+
+import org.tallystick.ledger.roster.Charter;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,8 +58,10 @@ public final class SimulatedExchange {
     }
 
     /** The verbs about machines concern group 0 here. {@link #group} has the same verbs for the others. */
-    public SimulatedExchange(World world, int members, int groupCount, Tuning tuning) {
-        this(Stage.of(world, members, groupCount, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
+    public SimulatedExchange(World world, int members, int groupCount, Tuning tuning) { this(world, members, groupCount, groupCount, tuning); }
+
+/** The groups beyond the first {@code founded} have machines, but no part in the exchange before {@link #addGroup}. */
+public SimulatedExchange(World world, int members, int groupCount, int founded, Tuning tuning) { this(Stage.of(world, members, groupCount, founded, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
         groups.add(this);
         while (groups.size() < groupCount) {
             groups.add(new SimulatedExchange(stage.group(groups.size()), groups, apps));
@@ -149,7 +155,14 @@ public final class SimulatedExchange {
                 admin::onUnexpected));
     }
 
-    public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
+    /** Submits the group's charter, and calls back once it is in the exchange. */
+public void addGroup(int group, int home, Runnable whenAdded) {
+Charter charter = Objects.requireNonNull(stage.founders().roster().charterOf(group));
+var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+admin.use(client -> admin.whenDone(client.addGroup(charter), _ -> { admin.kill(); whenAdded.run(); }, admin::onUnexpected));
+}
+
+public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
         return enrolled(new PublisherApp(stage, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
     }
 

@@ -46,7 +46,7 @@ public final class Simulation {
         this.world = world;
         dice = world.dice();
         exchange = new SimulatedExchange(
-                world, dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)), groupCount, drawTuning(dice));
+                world, dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)), groupCount, groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1), drawTuning(dice));
         groups = exchange.groups();
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);
@@ -56,7 +56,7 @@ public final class Simulation {
         return run(seed, 1, trace);
     }
 
-    /** Each group has a storm of its own, and the same members lie in all. */
+    /** Each group has a storm of its own, and the same members lie in all. Some groups may be added meanwhile. */
     public static Outcome run(long seed, int groups, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
         var simulation = new Simulation(world, groups);
@@ -115,7 +115,7 @@ public final class Simulation {
         List<Machine> rotten =
                 honestMachines().filter(machine -> machine.drives().isRotten()).toList();
         rotten.forEach(exchange::runUntilMended);
-        SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().group());
+        SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().groupOf(0));
         List<Machine> mended =
                 rotten.stream().filter(hosts.machines()::contains).toList();
         if (!mended.isEmpty() || dice.chance(0.3)) {

@@ -28,6 +28,7 @@ final class Traffic {
     private final double hugeChance;
     private int topicsAskedFor;
     private int messages;
+private boolean isAddingGroups;
 
     Traffic(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -44,7 +45,7 @@ final class Traffic {
 
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
-        var command = new CreateTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15));
+        var command = new CreateTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
@@ -53,7 +54,18 @@ final class Traffic {
         });
     }
 
-    private Retention drawRetention() {
+    /** The first topic stays in one group, so that one machine alone can serve all of it. */
+private int drawSpread() { int groups = exchange.groups().size(); return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1); }
+
+/** Adds each group that has a charter, one after another, and a topic after each. */
+void addGroupsFrom(int group) {
+if (group < exchange.groups().size()) {
+isAddingGroups = true;
+exchange.addGroup(group, dice.nextInt(members), () -> { isAddingGroups = false; addTopic(); addGroupsFrom(group + 1); });
+}
+}
+
+private Retention drawRetention() {
         long millis = dice.anyScale(1_000, 8_000);
         long bytes = dice.anyScale(Limits.KIB, 64 * Limits.KIB);
         return dice.oneOf(List.of(
@@ -69,7 +81,7 @@ final class Traffic {
     }
 
     boolean hasAllTopics() {
-        return topics.size() == topicsAskedFor;
+        return topics.size() == topicsAskedFor && !isAddingGroups;
     }
 
     /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
@@ -101,6 +113,10 @@ final class Traffic {
         if (dice.chance(0.25)) {
             world.after(dice.nextLong(durationMicros), this::addTopic);
         }
+if (exchange.groups().size() > 1) {
+world.after(dice.nextLong(durationMicros), this::addTopic);
+world.after(dice.nextLong(durationMicros), () -> addGroupsFrom(exchange.stage().founders().roster().foundingGroups()));
+}
     }
 
     private Optional<TopicPartition> anyPartition() {
@@ -123,15 +139,6 @@ final class Traffic {
                             delayMicros,
                             () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
         }
-    }
-
-    private int groupOf(int partition) {
-        return topics.stream()
-                .filter(topic -> partition >= topic.firstPartition()
-                        && partition < topic.firstPartition() + topic.partitionCount())
-                .findFirst()
-                .orElseThrow()
-                .group();
     }
 
     private Topic topicOf(TopicPartition partition) {
@@ -165,7 +172,7 @@ final class Traffic {
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
                     RogueApp rogue =
-                            exchange.group(groupOf(partition)).conspiracy().rogueApp();
+                            exchange.group(exchange.stage().auditor().groupOf(partition)).conspiracy().rogueApp();
                     if (dice.chance(0.4)) {
                         rogue.publishUnsigned(
                                 dice.nextInt(members),

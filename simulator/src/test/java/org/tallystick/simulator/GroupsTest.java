@@ -1,5 +1,9 @@
 package org.tallystick.simulator;
 
+import org.tallystick.ledger.log.Retention;
+
+import org.tallystick.ledger.governance.CreateTopic;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -40,12 +44,12 @@ class GroupsTest {
     @Test
     void eachGroupOrdersItsOwnTopicsAndAClientStaysConnectedOnlyToThoseThatItUses() {
         create();
-        assertThat(topics).extracting(Topic::group).containsExactly(0, 1, 2, 3, 4, 5);
+        assertThat(topics).extracting(topic -> topic.groupOf(0)).containsExactly(0, 1, 2, 3, 4, 5);
 
         for (Topic topic : topics) {
             PublisherApp publisher = publishAndRead(topic);
             exchange.runFor(10 * SECOND);
-            assertThat(publisher.process().groupsInUse()).containsExactly(topic.group());
+            assertThat(publisher.process().groupsInUse()).containsExactly(topic.groupOf(0));
         }
         assertThat(leaf.member(0).views()).containsOnlyKeys(topics.get(LEAF).partitionId(0));
     }
@@ -126,6 +130,20 @@ class GroupsTest {
     }
 
     @Test
+void aSpreadTopicsPartitionsGoToTheEmptiestGroupsInTurn() {
+exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3), 0, topics::add);
+exchange.runUntil(() -> topics.size() > LEAF);
+Topic busy = topics.getLast();
+assertThat(IntStream.range(0, 5).map(busy::groupOf)).containsExactly(LEAF, 0, 1, LEAF, 0);
+
+PublisherApp publisher = exchange.publisherAt(1, true);
+IntStream.range(0, 5).forEach(index -> publisher.publish(busy, index, "m" + index, 0));
+SubscriberApp subscriber = exchange.subscriberAt(2, busy);
+exchange.runUntilAppsAreDone();
+assertThat(subscriber.texts()).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
+}
+
+@Test
     void aNodeCostsNoMoreInALargerExchange() {
         GroupCosts few = GroupCosts.measure(4, 10);
         GroupCosts many = GroupCosts.measure(4, 30);

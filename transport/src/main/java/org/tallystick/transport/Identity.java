@@ -8,7 +8,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /** Who this end is, and the roster by which it judges the other end. Make one for each app or node, and keep it. */
 public final class Identity {
-    private final Roster roster;
+    private volatile Roster roster;
     private final Peer self;
     private final SigningKey key;
     private @Nullable X509Certificate certificate;
@@ -29,6 +29,13 @@ public final class Identity {
 
     public Roster roster() {
         return roster;
+    }
+
+    /** From now on this end also knows the nodes of the groups that have been added. */
+    public synchronized void learn(Roster grown) {
+        if (grown.groups().size() > roster.groups().size()) {
+            roster = grown;
+        }
     }
 
     synchronized X509Certificate certificate() {

@@ -10,4 +10,4 @@ public record TopicSpec(
         String name,
         int firstPartition,
         int partitions,
-        @Nullable Double retentionSeconds) {}
+        @Nullable Double retentionSeconds, double expectedMessages) {}

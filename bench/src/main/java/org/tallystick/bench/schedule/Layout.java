@@ -54,7 +54,7 @@ public final class Layout {
         StreamSpec spec = stream.spec();
         int index = topics.size();
         var topic =
-                new TopicSpec(topicName(spec.name(), index), partitionCount(), spec.partitions(), workload.retention());
+                new TopicSpec(topicName(spec.name(), index), partitionCount(), spec.partitions(), workload.retention(), share * stream.expectedMessages());
         topics.add(topic);
         partitionWeights.put(
                 topic,

@@ -5,9 +5,12 @@ import static org.tallystick.checker.receipt.InvalidReceiptException.require;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.Message;
 
@@ -26,6 +29,8 @@ public final class ReceiptVerifier {
     }
 
     private static final byte[] FIRST_LINE = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] FIRST_LINE_BEFORE_A_CHARTER =
+            "tallystick-receipt-2\n".getBytes(StandardCharsets.US_ASCII);
     private static final int ATTEST = 2;
     private static final int MAX_HEADERS = 256;
     private static final int MAX_BUNDLE_LEAVES = 1_024;
@@ -40,7 +45,10 @@ public final class ReceiptVerifier {
 
     public Proven verify(byte[] receipt) throws InvalidReceiptException {
         var in = new Input(receipt);
-        require(Arrays.equals(in.raw(FIRST_LINE.length), FIRST_LINE), "its first line is wrong");
+        byte[] firstLine = in.raw(FIRST_LINE.length);
+        Map<Integer, List<byte[]>> added =
+                Arrays.equals(firstLine, FIRST_LINE_BEFORE_A_CHARTER) ? readCharter(in) : Map.of();
+        require(!added.isEmpty() || Arrays.equals(firstLine, FIRST_LINE), "its first line is wrong");
         byte[] record = in.raw(in.u32());
         TreePath inSlice = TreePath.read(in);
 
@@ -63,7 +71,7 @@ public final class ReceiptVerifier {
 
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
-        Header header = readCertifiedHeader(in);
+        Header header = readCertifiedHeader(in, added);
         byte[] slicesRoot = inBatch.rootAbove(
                 new Output().u32(recordsBefore).raw(sliceDigest).bytes());
         require(
@@ -90,7 +98,30 @@ public final class ReceiptVerifier {
         require(signatures.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
     }
 
-    private Header readCertifiedHeader(Input in) throws InvalidReceiptException {
+    /** Returns the added group's signing keys, under its number. */
+    private Map<Integer, List<byte[]>> readCharter(Input in) throws InvalidReceiptException {
+        int start = in.position();
+        int group = in.u16();
+        require(group >= roster.groups().size(), "the charter is for a founding group");
+        require(in.u32() == roster.members(), "the charter lacks a node for each member");
+        var keys = new ArrayList<byte[]>();
+        while (keys.size() < roster.members()) {
+            keys.add(in.hash());
+            in.hash(); // its agreement key
+            in.raw(in.u16() + 2); // its host and port for peers
+            in.raw(in.u16() + 2); // and for clients
+        }
+        byte[] signed = Output.signedFor("charter", roster.exchange())
+                .raw(in.since(start))
+                .bytes();
+        require(in.u32() == roster.members(), "the charter lacks a signature for each member");
+        for (byte[] authority : roster.authorities()) {
+            require(signatures.verify(authority, signed, in.signature()), "a signature of the charter is wrong");
+        }
+        return Map.of(group, keys);
+    }
+
+    private Header readCertifiedHeader(Input in, Map<Integer, List<byte[]>> added) throws InvalidReceiptException {
         int count = in.u32();
         require(count >= 1 && count <= MAX_HEADERS, "it has no header, or too many");
         Header first = Header.read(in);
@@ -100,11 +131,15 @@ public final class ReceiptVerifier {
             require(next.follows(last), "a header does not follow the one before");
             last = next;
         }
-        checkCertificate(in, last);
+        int group = last.group();
+        List<byte[]> keys = added.isEmpty() && group < roster.groups().size()
+                ? roster.groups().get(group)
+                : added.getOrDefault(group, List.of());
+        checkCertificate(in, last, keys);
         return first;
     }
 
-    private void checkCertificate(Input in, Header header) throws InvalidReceiptException {
+    private void checkCertificate(Input in, Header header, List<byte[]> keys) throws InvalidReceiptException {
         require(in.u8() == ATTEST, "the votes are not attestations");
         int leafStart = in.position();
         int partition = in.u32();
@@ -114,10 +149,7 @@ public final class ReceiptVerifier {
                 Arrays.equals(in.hash(), header.hash()) && partition == header.partition() && height == header.height(),
                 "the certificate is for another batch");
         byte[] leaf = in.since(leafStart);
-        require(
-                header.epoch() == roster.epoch()
-                        && header.group() < roster.groups().size(),
-                "the batch is of another epoch or group");
+        require(header.epoch() == roster.epoch() && !keys.isEmpty(), "the batch is of another epoch or group");
 
         TreePath inBundle = TreePath.read(in);
         require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
@@ -134,12 +166,13 @@ public final class ReceiptVerifier {
                     .u16(inBundle.size())
                     .u8(leftOut.length)
                     .raw(leftOut);
-            require(signers.add(checkEndorsement(in, header, vote.bytes())), "a member is counted twice");
+            require(signers.add(checkEndorsement(in, header, keys, vote.bytes())), "a member is counted twice");
         }
         require(signers.size() >= roster.quorum(), "too few members attested");
     }
 
-    private int checkEndorsement(Input in, Header header, byte[] vote) throws InvalidReceiptException {
+    private int checkEndorsement(Input in, Header header, List<byte[]> keys, byte[] vote)
+            throws InvalidReceiptException {
         int signer = in.u8();
         require(signer < roster.members(), "a signer is not in the roster");
         TreePath inEnvelope = TreePath.read(in);
@@ -150,8 +183,7 @@ public final class ReceiptVerifier {
                 .u8(signer)
                 .u16(inEnvelope.size())
                 .raw(inEnvelope.rootAbove(vote));
-        byte[] key = roster.groups().get(header.group()).get(signer);
-        require(signatures.verify(key, signed.bytes(), in.signature()), "a member's signature is wrong");
+        require(signatures.verify(keys.get(signer), signed.bytes(), in.signature()), "a member's signature is wrong");
         return signer;
     }
 }

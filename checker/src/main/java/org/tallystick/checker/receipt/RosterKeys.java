@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
-/** What a verifier takes from a roster file: each group's signing keys, by member. */
-record RosterKeys(byte[] exchange, int epoch, int members, List<List<byte[]>> groups) {
+/** What a verifier takes from a roster file: the members' authority keys and each group's signing keys, by member. */
+record RosterKeys(byte[] exchange, int epoch, List<byte[]> authorities, List<List<byte[]>> groups) {
     static RosterKeys read(Path file) throws IOException {
         JsonNode roster = new ObjectMapper().readTree(file.toFile());
         var founding = new Output().text(roster.required("name").asText());
@@ -33,11 +33,19 @@ record RosterKeys(byte[] exchange, int epoch, int members, List<List<byte[]>> gr
         if (epoch == 0 && !Arrays.equals(exchange, Output.hash(5, founding.bytes()))) {
             throw new IOException(file + " names an exchange that is not the hash of its members and keys.");
         }
-        return new RosterKeys(exchange, epoch, members.size(), groups);
+        return new RosterKeys(
+                exchange,
+                epoch,
+                members.valueStream().map(member -> hex(member, "authorityKey")).toList(),
+                groups);
+    }
+
+    int members() {
+        return authorities.size();
     }
 
     int quorum() {
-        return (members + (members - 1) / 3) / 2 + 1;
+        return (members() + (members() - 1) / 3) / 2 + 1;
     }
 
     private static byte[] hex(JsonNode parent, String field) {

@@ -17,6 +17,8 @@ import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -96,7 +98,7 @@ public final class ClientEngine {
                     var newest = new ProvenCheckpoint(context, topic.partitionId(index), saved);
                     Survey.run(
                             context,
-                            routes.main(topic.group()),
+                            routes.main(topic.groupOf(index)),
                             newest,
                             answers -> newest.conclude(saved, answers, result));
                 },
@@ -111,11 +113,16 @@ public final class ClientEngine {
                 context.requestDeadline(),
                 topic -> {
                     // Seven key agreements, which would otherwise fall to the first message.
-                    context.tagKeys(topic.group());
+                    topic.groups().forEach(context::tagKeys);
                     result.complete(topic);
                 },
                 result::completeExceptionally);
         return result;
+    }
+
+    /** Completes with the roster once the group is in it. */
+    public CompletableFuture<Roster> addGroup(Charter charter) {
+        return topics.addGroup(charter);
     }
 
     public CompletableFuture<TopicList> listTopics() {

@@ -17,6 +17,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
@@ -25,12 +26,16 @@ final class Context {
 
     final Agenda agenda = new Agenda();
     final Identity identity;
-    final Roster roster;
+
     final ClientOptions options;
     final Network network;
     final RandomGenerator random;
-    final Verifier verifier;
+
     final int home;
+
+    // Both are replaced when the governance log adds a group.
+    Roster roster;
+    Verifier verifier;
     long wallMillis;
     boolean isOffline;
     boolean isClosed;
@@ -39,6 +44,7 @@ final class Context {
     final List<Runnable> closers = new ArrayList<>(1);
 
     private final Map<Integer, List<TagKey>> tagKeysByGroup = new TreeMap<>();
+    private final ProofCache proofs;
     private long lastId;
 
     Context(Identity identity, ClientOptions options, Network network, RandomGenerator random) {
@@ -47,11 +53,20 @@ final class Context {
         this.options = options;
         this.network = network;
         this.random = random;
-        this.verifier = new Verifier(roster, options.proofsOrNew());
+        this.proofs = options.proofsOrNew();
+        this.verifier = new Verifier(roster, proofs);
         this.home = Objects.checkIndex(
                 Objects.requireNonNullElse(
                         options.home(), identity.credential().app().member()),
                 roster.members().size());
+    }
+
+    void learn(Roster grown) {
+        if (grown.groups().size() > roster.groups().size()) {
+            roster = grown;
+            verifier = new Verifier(grown, proofs);
+            network.rosterGrew(grown);
+        }
     }
 
     long now() {

@@ -274,6 +274,7 @@ final class GovernanceReader implements Traffic {
                 && deliver.range().partition() == PARTITION) {
             context.verifier.verifyAfter(catalog.head(), deliver.range());
             deliver.range().batches().forEach(catalog::apply);
+            context.learn(catalog.roster());
             progressAtMicros = context.now();
             advance.request();
         }

@@ -221,7 +221,7 @@ final class Lane extends Line.Item<Lane> {
         for (int i = 0; i < flight.messages.size(); i++) {
             Pending message = flight.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            outcomes.acknowledge(message, new Receipt(message.record, path, logged.proof()));
+            outcomes.acknowledge(message, receipt(message, path, logged.proof()));
         }
         outbox.onLanded(flight, true);
     }
@@ -232,8 +232,7 @@ final class Lane extends Line.Item<Lane> {
         SliceProof proof = holder.proof();
         int index = (int) (flight.header.firstSequence() - proof.header().firstSequence());
         if (holder.recordHashes().get(index).equals(flight.records.hashes().get(0))) {
-            outcomes.acknowledge(
-                    message, new Receipt(message.record, new MerkleTree(holder.recordHashes()).path(index), proof));
+            outcomes.acknowledge(message, receipt(message, new MerkleTree(holder.recordHashes()).path(index), proof));
         } else {
             outcomes.fail(
                     message,
@@ -346,5 +345,13 @@ final class Lane extends Line.Item<Lane> {
     private void fail(Flight flight, ClientException error) {
         flight.messages.forEach(message -> outcomes.fail(message, error));
         outbox.onLanded(flight, false);
+    }
+
+    private Receipt receipt(Pending message, MerklePath path, SliceProof proof) {
+        return new Receipt(
+                message.record,
+                path,
+                proof,
+                outcomes.charterOf(proof.batch().header().group()));
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -7,6 +8,9 @@ import org.tallystick.ledger.wire.ToNode;
 public interface Network {
     /** Starts to connect. The engine sends nothing until the node's first message arrives. */
     Connection connect(int group, int member, Receiver receiver);
+
+    /** The governance log has added groups, which the engine may now connect to. */
+    default void rosterGrew(Roster roster) {}
 
     /** Carries messages in order, or breaks. */
     interface Connection {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.roster.Charter;
 
 /** Tells the application, once, what became of each of a publisher's messages. */
 final class Outcomes {
@@ -44,6 +45,12 @@ final class Outcomes {
 
     void blame(String cause) {
         suspectedCause = cause;
+    }
+
+    /** For a receipt from this group. */
+    @Nullable
+    Charter charterOf(int group) {
+        return context.roster.charterOf(group);
     }
 
     void acknowledge(Pending message, Receipt receipt) {

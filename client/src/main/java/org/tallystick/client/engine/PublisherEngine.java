@@ -48,6 +48,7 @@ public final class PublisherEngine {
     private @Nullable Topic lastTopic;
 
     private @Nullable Outbox lastOutbox;
+    private int lastGroup;
     private int stickyChoice;
     private long stickySinceMicros;
 
@@ -79,11 +80,9 @@ public final class PublisherEngine {
 
     public CompletableFuture<Receipt> send(Pending message) {
         outcomes.add(message);
-        if (stoppedBy == null
-                && lastOutbox != null
-                && lastTopic != null
-                && lastTopic.name().equals(message.topic)) {
-            assign(lastTopic, lastOutbox, message);
+        if (stoppedBy == null && lastTopic != null && lastTopic.name().equals(message.topic)) {
+
+            assign(lastTopic, message);
             return message.receipt;
         }
         Topic topic = topics.known(message.topic);
@@ -93,8 +92,7 @@ public final class PublisherEngine {
             message.joinQueue(awaitingTopic.computeIfAbsent(message.topic, this::lookUp));
         } else {
             lastTopic = topic;
-            lastOutbox = outbox(topic.group());
-            assign(topic, lastOutbox, message);
+            assign(topic, message);
         }
         return message.receipt;
     }
@@ -118,7 +116,7 @@ public final class PublisherEngine {
                 topic -> {
                     awaitingTopic.remove(name);
                     for (Pending message; (message = waiting.poll()) != null; ) {
-                        assign(topic, outbox(topic.group()), message);
+                        assign(topic, message);
                     }
                 },
                 error -> {
@@ -128,12 +126,17 @@ public final class PublisherEngine {
         return waiting;
     }
 
-    private void assign(Topic topic, Outbox outbox, Pending message) {
+    private void assign(Topic topic, Pending message) {
         int index = message.partition != null
                 ? message.partition
                 : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
         if (index < topic.partitionCount()) {
-            outbox.add(topic.partitionId(index), message);
+            int group = topic.groupOf(index);
+            if (lastOutbox == null || group != lastGroup) {
+                lastOutbox = outbox(group);
+                lastGroup = group;
+            }
+            lastOutbox.add(topic.partitionId(index), message);
         } else {
             outcomes.fail(message, Topics.noSuchPartition(topic, index));
         }
@@ -166,7 +169,11 @@ public final class PublisherEngine {
                 deadlineMicros,
                 topic -> {
                     if (partition.partition() < topic.partitionCount()) {
-                        surveySequence(topic.group(), topic.partitionId(partition.partition()), deadlineMicros, result);
+                        surveySequence(
+                                topic.groupOf(partition.partition()),
+                                topic.partitionId(partition.partition()),
+                                deadlineMicros,
+                                result);
                     } else {
                         result.completeExceptionally(Topics.noSuchPartition(topic, partition.partition()));
                     }

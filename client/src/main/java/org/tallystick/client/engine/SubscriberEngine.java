@@ -141,7 +141,7 @@ public final class SubscriberEngine {
             throw Cursor.diverged(position);
         }
         Feed feed = feedsByGroup.computeIfAbsent(
-                topic.group(), group -> new Feed(context, routes.takeForReading(group), this));
+                topic.groupOf(index), group -> new Feed(context, routes.takeForReading(group), this));
         var cursor = new Cursor(context, feed, name, partition, start);
         cursors.put(name, cursor);
         var fixed = new CompletableFuture<Void>();

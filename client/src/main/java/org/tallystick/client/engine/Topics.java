@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.GovernanceReader.Assurance;
 import org.tallystick.client.model.ClientException;
@@ -11,13 +12,17 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
 
 /**
- * Finds, lists and creates topics. Any group can prove that a topic exists, so clients spread their look-ups, and need
+ * Finds, lists and creates topics, and adds groups. Any group can prove that a topic exists, so clients spread their look-ups, and need
  * group 0 only to create topics or to learn that one does not exist.
  */
 final class Topics {
@@ -191,7 +196,50 @@ final class Topics {
         return result;
     }
 
-    private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
+    CompletableFuture<Roster> addGroup(Charter charter) {
+        var result = new CompletableFuture<Roster>();
+        if (!charter.isSignedByAllOf(context.roster)) {
+            context.fail(
+                    result,
+                    new ClientException(
+                            Failure.NOT_AUTHENTIC, "Not every member has signed the charter, so nothing was sent."));
+            return result;
+        }
+        governance.await(
+                catalog -> charter.number() < catalog.roster().groups().size(),
+                Assurance.QUORUM,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> {
+                    if (charter.number() == catalog.roster().groups().size()) {
+                        submit(
+                                new AddGroup(charter),
+                                result,
+                                (after, height) -> conclude(charter, after.roster(), result));
+                    } else {
+                        conclude(charter, catalog.roster(), result);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
+        int groups = roster.groups().size();
+        if (charter.number() < groups && roster.group(charter.number()).equals(charter.group())) {
+            result.complete(roster);
+            return;
+        }
+        String why = charter.number() == groups
+                ? "one of its keys is already in the roster"
+                : "the next group's number is " + groups;
+        result.completeExceptionally(new ClientException(
+                Failure.GROUP_NOT_ADDED,
+                "Group " + charter.number() + " was not added, and nothing has changed: " + why
+                        + ". Make and sign another charter."));
+    }
+
+    /** Logs a command, and then shows the catalog once it has reached the command's height. */
+    private void submit(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         if (commands == null) {
             // An instance of its own, so that two processes of one app can create topics without fencing each other.
             PublisherOptions options = PublisherOptions.DEFAULT
@@ -200,35 +248,36 @@ final class Topics {
             commands = new PublisherEngine(context, routes, this, options, bytes -> {});
         }
         commands.sendCommand(command).whenComplete((receipt, error) -> {
-            if (error == null) {
-                readOutcome(command, receipt.proof().batch().header().height(), result);
-            } else {
+            if (error != null) {
                 result.completeExceptionally(error);
+                return;
             }
+            long height = receipt.proof().batch().header().height();
+            governance.expect(height);
+            governance.await(
+                    catalog -> catalog.head().height() >= height,
+                    Assurance.QUORUM,
+                    context.requestDeadline(),
+                    (catalog, isConfirmed) -> whenRead.accept(catalog, height),
+                    result::completeExceptionally);
         });
     }
 
-    private void readOutcome(CreateTopic command, long height, CompletableFuture<TopicCreation> result) {
-        governance.expect(height);
-        governance.await(
-                catalog -> catalog.head().height() >= height,
-                Assurance.QUORUM,
-                context.requestDeadline(),
-                (catalog, isConfirmed) -> {
-                    Topic topic = catalog.topic(command.name()).orElse(null);
-                    if (topic == null) {
-                        result.completeExceptionally(new ClientException(
-                                Failure.TOPIC_LIMIT,
-                                "Topic '" + command.name() + "' was not created: no group has room for "
-                                        + command.partitionCount() + " more partitions. Ask for fewer."));
-                    } else {
-                        boolean isOurs = topic.createdAtHeight() == height
-                                && topic.partitionCount() == command.partitionCount()
-                                && topic.retention().equals(command.retention());
-                        result.complete(new TopicCreation(use(topic), !isOurs));
-                    }
-                },
-                result::completeExceptionally);
+    private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
+        submit(command, result, (catalog, height) -> {
+            Topic topic = catalog.topic(command.name()).orElse(null);
+            if (topic == null) {
+                result.completeExceptionally(new ClientException(
+                        Failure.TOPIC_LIMIT,
+                        "Topic '" + command.name() + "' was not created: no group has room for "
+                                + command.partitionCount() + " more partitions. Ask for fewer."));
+            } else {
+                boolean isOurs = topic.createdAtHeight() == height
+                        && topic.partitionCount() == command.partitionCount()
+                        && topic.retention().equals(command.retention());
+                result.complete(new TopicCreation(use(topic), !isOurs));
+            }
+        });
     }
 
     void close() {

@@ -6,6 +6,8 @@ public enum Failure {
     NO_SUCH_TOPIC,
     /** The governance log took the request, but the exchange has no room for so many partitions. */
     TOPIC_LIMIT,
+    /** The charter is not for the next group, or repeats a key. */
+    GROUP_NOT_ADDED,
     /** Too few members answered in time. */
     UNAVAILABLE,
     /** The message was not published. */

@@ -23,6 +23,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -31,10 +32,20 @@ import org.tallystick.ledger.roster.Roster;
  *
  * @param record the bytes that the log holds
  * @param path from the record to the root in the slice's header
+ * @param charter that of the group that certified it, if the founding roster lacks that group
  */
-public record Receipt(byte[] record, MerklePath path, SliceProof proof) implements Encodable {
+public record Receipt(
+        byte[] record,
+        MerklePath path,
+        SliceProof proof,
+        @Nullable Charter charter) implements Encodable {
     private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] MAGIC_WITH_CHARTER = "tallystick-receipt-2\n".getBytes(StandardCharsets.US_ASCII);
     private static final int VERIFY_CACHE_ENTRIES = 1;
+
+    public Receipt(byte[] record, MerklePath path, SliceProof proof) {
+        this(record, path, proof, null);
+    }
 
     public long offset() {
         return proof.firstOffset() + path.index();
@@ -81,7 +92,11 @@ public record Receipt(byte[] record, MerklePath path, SliceProof proof) implemen
                 path.size() == header.count()
                         && path.rootFrom(Records.hashOf(record)).equals(header.recordsRoot()),
                 "the message is not the one that was logged");
-        new Verifier(roster, new SignatureCache(VERIFY_CACHE_ENTRIES)).verify(proof);
+        var verifier = new Verifier(roster, new SignatureCache(VERIFY_CACHE_ENTRIES));
+        check(
+                charter == null || charter.number() == proof.batch().header().group(),
+                "the charter is for another group");
+        (charter == null ? verifier : verifier.with(charter)).verify(proof);
         AppId app = header.publisher().app();
         check(app.member() < roster.members().size(), "the publisher's member is not in the roster");
         Authorship authorship = proof.authorship();
@@ -106,14 +121,21 @@ public record Receipt(byte[] record, MerklePath path, SliceProof proof) implemen
     /** Reads what {@link #encode} wrote, without verifying it. */
     public static Receipt decode(byte[] file) {
         return ByteReader.decode(file, in -> {
-            MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
-            return new Receipt(in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
+            byte[] firstLine = in.raw(MAGIC.length);
+            Charter charter = Arrays.equals(firstLine, MAGIC_WITH_CHARTER) ? Charter.read(in) : null;
+            MalformedException.require(charter != null || Arrays.equals(firstLine, MAGIC), "its first line is wrong");
+            return new Receipt(in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in), charter);
         });
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.raw(MAGIC).bytes(record).put(path).put(proof);
+        if (charter == null) {
+            out.raw(MAGIC);
+        } else {
+            out.raw(MAGIC_WITH_CHARTER).put(charter);
+        }
+        out.bytes(record).put(path).put(proof);
     }
 
     @Override

@@ -233,8 +233,7 @@ final class Publishers {
         return slice.header().partition() == Catalog.GOVERNANCE_PARTITION;
     }
 
-    private static boolean isOversizedCommand(Slice slice) {
-        return isGovernance(slice)
-                && slice.records().sizeBytes() > slice.records().count() * Catalog.MAX_COMMAND_BYTES;
+    private boolean isOversizedCommand(Slice slice) {
+        return isGovernance(slice) && Catalog.isTooLong(slice, seat.roster());
     }
 }

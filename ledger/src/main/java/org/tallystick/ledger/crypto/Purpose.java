@@ -9,6 +9,8 @@ public enum Purpose {
     ENVELOPE("envelope"),
     /** A publisher's slices. */
     REQUEST("request"),
+    /** A member's consent to a new group. */
+    CHARTER("charter"),
     /** A member's word that an app is its own. */
     CREDENTIAL("credential"),
     /** A member's word that it agrees to a roster. */

@@ -1,12 +1,16 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
@@ -16,7 +20,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * The exchange's topics: what the governance log adds up to. Nodes and clients replay the same certified batches and so
+ * The exchange's topics and groups: what the governance log adds up to. Nodes and clients replay the same certified batches and so
  * agree. A command that is malformed, repeats a name or exceeds a limit stays in the log and has no effect.
  */
 public final class Catalog {
@@ -34,12 +38,14 @@ public final class Catalog {
 
     private final Map<String, Topic> byName = new HashMap<>();
     private final NavigableMap<Integer, Topic> byFirstPartition = new TreeMap<>();
-    private final int[] partitionsByGroup;
+    private Roster roster;
+    private int[] partitionsByGroup;
     private ChainHead head;
     private int nextPartition = GOVERNANCE_PARTITION + 1;
 
     public Catalog(Roster roster) {
-        partitionsByGroup = new int[roster.groups().size()];
+        this.roster = roster.asFounded();
+        partitionsByGroup = new int[this.roster.groups().size()];
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
 
@@ -52,49 +58,86 @@ public final class Catalog {
         var created = new ArrayList<Topic>();
         for (Slice slice : batch.slices()) {
             for (byte[] record : slice.records().toList()) {
-                parse(record).flatMap(this::create).ifPresent(created::add);
+                if (AddGroup.isTypeOf(record)) {
+                    parse(record, AddGroup::read).ifPresent(this::add);
+                } else {
+                    parse(record, CreateTopic::read).flatMap(this::create).ifPresent(created::add);
+                }
             }
         }
         return created;
     }
 
-    private static Optional<CreateTopic> parse(byte[] record) {
+    /**
+     * The log is kept for ever, so a slice's records must be short. One of them may be long if every member has signed it.
+     */
+    public static boolean isTooLong(Slice slice, Roster roster) {
+        long excess = slice.records().sizeBytes() - (long) slice.records().count() * MAX_COMMAND_BYTES;
+        return excess > 0
+                && slice.records().toList().stream()
+                        .filter(record -> AddGroup.isTypeOf(record) && record.length >= excess)
+                        .findFirst()
+                        .flatMap(record -> parse(record, AddGroup::read))
+                        .filter(command -> command.charter().isSignedByAllOf(roster))
+                        .isEmpty();
+    }
+
+    private static <T> Optional<T> parse(byte[] record, Function<ByteReader, T> read) {
         try {
-            return Optional.of(ByteReader.decode(record, CreateTopic::read));
+            return Optional.of(ByteReader.decode(record, read));
         } catch (MalformedException e) {
             return Optional.empty();
         }
     }
 
-    private Optional<Topic> create(CreateTopic command) {
-        int group = emptiestGroup();
-        if (byName.containsKey(command.name())
-                || partitionsByGroup[group] + command.partitionCount() > MAX_PARTITIONS_PER_GROUP) {
-            return Optional.empty();
+    private void add(AddGroup command) {
+        try {
+            roster = roster.with(command.charter());
+        } catch (MalformedException withoutEffect) {
+            return;
         }
+        partitionsByGroup = Arrays.copyOf(partitionsByGroup, roster.groups().size());
+    }
+
+    private Optional<Topic> create(CreateTopic command) {
+        List<Integer> groups = emptiestGroups(Math.min(command.spread(), command.partitionCount()));
         var topic = new Topic(
                 command.name(),
                 nextPartition,
                 command.partitionCount(),
-                group,
+                groups,
                 head.height(),
                 command.retention(),
                 command.checksSignatures());
+        if (byName.containsKey(topic.name())
+                || groups.stream().anyMatch(group -> partitionsWith(topic, group) > MAX_PARTITIONS_PER_GROUP)) {
+            return Optional.empty();
+        }
         byName.put(topic.name(), topic);
         byFirstPartition.put(topic.firstPartition(), topic);
-        partitionsByGroup[group] += topic.partitionCount();
+        groups.forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
         nextPartition += topic.partitionCount();
         return Optional.of(topic);
     }
 
-    private int emptiestGroup() {
-        int emptiest = 0;
-        for (int group = 1; group < partitionsByGroup.length; group++) {
-            if (partitionsByGroup[group] < partitionsByGroup[emptiest]) {
-                emptiest = group;
-            }
-        }
-        return emptiest;
+    private int partitionsWith(Topic topic, int group) {
+        int turns = topic.groups().size();
+        return partitionsByGroup[group]
+                + (topic.partitionCount() - topic.groups().indexOf(group) + turns - 1) / turns;
+    }
+
+    /** The sort is stable, so of two that are equally full the lower comes first. */
+    private List<Integer> emptiestGroups(int count) {
+        return IntStream.range(0, partitionsByGroup.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(group -> partitionsByGroup[group]))
+                .limit(count)
+                .toList();
+    }
+
+    /** The founding roster, with the groups that the log has added so far. */
+    public Roster roster() {
+        return roster;
     }
 
     public ChainHead head() {

@@ -12,8 +12,10 @@ import org.tallystick.ledger.roster.Names;
  *
  * @param checksSignatures makes every replica check every publisher's signature, so that no sender can disown a message.
  *     It costs each node about 50 microseconds a request.
+ * @param spread over how many groups its partitions go, at most. More suits a topic too busy for one group, and costs each
+ *     of its clients a connection to each.
  */
-public record CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures)
+public record CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread)
         implements Encodable {
     public static final int MAX_PARTITIONS = 10_000;
 
@@ -23,6 +25,12 @@ public record CreateTopic(String name, int partitionCount, Retention retention, 
         Names.require(name);
         MalformedException.require(
                 partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
+        MalformedException.require(
+                spread >= 1 && spread <= MAX_PARTITIONS, "a topic can spread over 1 to 10,000 groups");
+    }
+
+    public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures) {
+        this(name, partitionCount, retention, checksSignatures, 1);
     }
 
     public CreateTopic(String name, int partitionCount) {
@@ -35,11 +43,16 @@ public record CreateTopic(String name, int partitionCount, Retention retention, 
 
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
-        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool());
+        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool(), in.u16());
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).string(name).u32(partitionCount).put(retention).bool(checksSignatures);
+        out.u8(TYPE)
+                .string(name)
+                .u32(partitionCount)
+                .put(retention)
+                .bool(checksSignatures)
+                .u16(spread);
     }
 }

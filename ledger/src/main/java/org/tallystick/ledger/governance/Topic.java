@@ -1,11 +1,14 @@
 package org.tallystick.ledger.governance;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.log.Retention;
 
 /**
  * A named run of partitions. A partition's ID is unique in the exchange and never reused.
  *
+ * @param groups those that host it, which take its partitions in turn
  * @param createdAtHeight the height of the governance batch that created it
  * @param checksSignatures see {@link CreateTopic}
  */
@@ -13,10 +16,28 @@ public record Topic(
         String name,
         int firstPartition,
         int partitionCount,
-        int group,
+        List<Integer> groups,
         long createdAtHeight,
         Retention retention,
         boolean checksSignatures) {
+    public Topic {
+        groups = List.copyOf(groups);
+    }
+
+    /** The group that hosts the topic's partition {@code index}. */
+    public int groupOf(int index) {
+        return groups.get(Objects.checkIndex(index, partitionCount) % groups.size());
+    }
+
+    /** The exchange-wide IDs of those of its partitions that a group hosts. */
+    public IntStream partitionsIn(int group) {
+        int first = groups.indexOf(group);
+        return first < 0
+                ? IntStream.empty()
+                : IntStream.iterate(first, index -> index < partitionCount, index -> index + groups.size())
+                        .map(this::partitionId);
+    }
+
     /** The exchange-wide ID of the topic's partition {@code index}. */
     public int partitionId(int index) {
         return firstPartition + Objects.checkIndex(index, partitionCount);

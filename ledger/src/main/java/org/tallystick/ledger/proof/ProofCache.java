@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -20,13 +21,15 @@ public final class ProofCache {
     static final class Checked {
         private final Roster roster;
         private final int group;
+        private final Group nodes;
         private final Phase phase;
         private final BundleId bundle;
         private final AtomicReferenceArray<byte @Nullable []> votes;
 
-        private Checked(Roster roster, int group, Phase phase, BundleId bundle) {
+        private Checked(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
             this.roster = roster;
             this.group = group;
+            this.nodes = nodes;
             this.phase = phase;
             this.bundle = bundle;
             this.votes = new AtomicReferenceArray<>(roster.members().size());
@@ -66,17 +69,23 @@ public final class ProofCache {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    Checked votesOn(Roster roster, int group, Phase phase, BundleId bundle) {
+    Checked votesOn(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
         int slot = ((int) bundle.root().a() + phase.ordinal()) & (bundles.length - 1);
         Checked known = bundles[slot];
         if (known == null
                 || !known.bundle.equals(bundle)
                 || known.phase != phase
                 || known.group != group
-                || (known.roster != roster && !known.roster.equals(roster))) {
-            known = new Checked(roster, group, phase, bundle);
+                || (known.nodes != nodes && !known.nodes.equals(nodes))
+                || (known.roster != roster && !isSameEpoch(known.roster, roster))) {
+            known = new Checked(roster, group, nodes, phase, bundle);
             bundles[slot] = known;
         }
         return known;
+    }
+
+    /** Clients learn of added groups at different times, and can still share what they have checked. */
+    private static boolean isSameEpoch(Roster one, Roster other) {
+        return one.exchange().equals(other.exchange()) && one.epoch() == other.epoch();
     }
 }

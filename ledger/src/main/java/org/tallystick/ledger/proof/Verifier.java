@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
@@ -20,20 +21,47 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
     private final Roster roster;
     private final ProofCache cache;
+    private final @Nullable Charter charter;
 
     public Verifier(Roster roster, ProofCache cache) {
+        this(roster, cache, null);
+    }
+
+    private Verifier(Roster roster, ProofCache cache, @Nullable Charter charter) {
+        this.charter = charter;
         this.roster = roster;
         this.cache = cache;
     }
 
     public Verifier(Roster roster, SignatureCache signatures) {
         this(roster, new ProofCache(signatures));
+    }
+
+    /** A verifier that also knows one added group, whether or not it knows those added before. */
+    public Verifier with(Charter added) throws InvalidProofException {
+        check(added.number() >= roster.foundingGroups(), "the charter is for a founding group");
+        check(added.isSignedByAllOf(roster), "not every member has signed the group's charter");
+        check(
+                added.number() >= roster.groups().size()
+                        || roster.group(added.number()).equals(added.group()),
+                "the charter is not the one by which the group was added");
+        return new Verifier(roster, cache, added);
+    }
+
+    private Group group(int number) throws InvalidProofException {
+        if (charter != null && charter.number() == number) {
+            return charter.group();
+        }
+        check(number < roster.groups().size(), "the roster has no such group");
+        return roster.group(number);
     }
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
@@ -60,7 +88,7 @@ public final class Verifier {
         QuorumProof proof = range.certificate();
         checkSubject(header, range.last().hash(), proof);
         BundleId bundle = checkVoters(header.group(), proof);
-        int missing = roster.group(header.group()).maxFaulty();
+        int missing = group(header.group()).maxFaulty();
         for (int i = 0; missing > 0; i++) {
             if (proof.votes().signer(i) != server) {
                 verifyVote(header.group(), proof.phase(), bundle, proof.votes().get(i));
@@ -168,7 +196,7 @@ public final class Verifier {
     public void verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
         BundleId bundle = checkVoters(group, proof);
         Votes votes = proof.votes();
-        ProofCache.Checked checked = cache.votesOn(roster, group, proof.phase(), bundle);
+        ProofCache.Checked checked = cache.votesOn(roster, group, group(group), proof.phase(), bundle);
         for (int i = 0; i < votes.size(); i++) {
             if (!checked.holds(votes, i)) {
                 verifyVotes(group, proof.phase(), bundle, votes, checked);
@@ -179,8 +207,8 @@ public final class Verifier {
 
     /** Checks all but the signatures, and returns the bundle that they must be for. */
     private BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
-        check(group < roster.groups().size(), "the roster has no such group");
-        check(proof.votes().size() >= roster.group(group).quorum(), "too few members voted");
+
+        check(proof.votes().size() >= group(group).quorum(), "too few members voted");
         MerklePath path = proof.path();
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
@@ -227,7 +255,7 @@ public final class Verifier {
     public void verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
             throws InvalidProofException {
         check(signer < roster.members().size(), "the signer is not a member");
-        VerifyingKey key = roster.group(group).node(signer).keys().signing();
+        VerifyingKey key = group(group).node(signer).keys().signing();
         check(
                 cache.signatures().verifies(key, Endorsement.message(roster, group, signer, size, root), signature),
                 "a member's signature is wrong");

@@ -60,6 +60,13 @@ class VerifierTest {
     }
 
     @Test
+    void noGroupButTheFirstCanCertifyTheGovernanceLog() {
+        Batch usurped = Batch.after(ChainHead.genesis(roster.exchange(), 0), 1, 0, 1000, 0, first.slices());
+        var proof = new QuorumProof(Phase.ATTEST, Leaf.of(0, usurped), certificate.path(), certificate.votes());
+        assertRejected(() -> verifier.verify(new CertifiedHeader(List.of(usurped.header()), proof)), "only group 0");
+    }
+
+    @Test
     void fourVotesAreNotEnoughEvenIfOneIsRepeated() {
         assertRejected(() -> verifier.verify(range(proof(roster, Phase.ATTEST, LeafSet.ALL, 0, 1, 2, 3))), "too few");
         assertRejected(() -> verifier.verify(range(proof(roster, Phase.ATTEST, LeafSet.ALL, 0, 1, 2, 3, 3))), "twice");

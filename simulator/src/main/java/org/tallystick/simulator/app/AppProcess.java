@@ -43,7 +43,7 @@ public final class AppProcess {
         clock.setDateError(stage.dice().nextLong(-60_000, 60_000));
         alarm = new Alarm(stage.world(), this, this::takeTurn);
         engine = new ClientEngine(
-                new Identity(stage.founders().roster(), app.credential(), app.keys()),
+                new Identity(stage.founders().roster().asFounded(), app.credential(), app.keys()),
                 options.withProofs(new ProofCache(stage.signatures()))
                         .withRequestTimeout(Duration.ofHours(1))
                         .withListener(this::onLeft),

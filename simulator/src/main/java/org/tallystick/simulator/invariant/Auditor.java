@@ -79,7 +79,9 @@ public final class Auditor {
         return apps;
     }
 
-    /** True for the partitions that this group orders, and for the governance log. */
+    public int groupOf(int partition) { return log.groupOf(partition); }
+
+/** True for the partitions that this group orders, and for the governance log. */
     public boolean holds(int partition) {
         return partition == Catalog.GOVERNANCE_PARTITION || log.groupOf(partition) == group;
     }

@@ -41,7 +41,7 @@ final class LogAudit {
     }
 
     int groupOf(int partition) {
-        return catalog.topicOf(partition).map(Topic::group).orElse(0);
+        return catalog.topicOf(partition).map(topic -> topic.groupOf(partition - topic.firstPartition())).orElse(0);
     }
 
     long createdAt(int partition) {

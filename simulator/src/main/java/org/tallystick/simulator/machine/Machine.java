@@ -35,7 +35,7 @@ public final class Machine {
     public Machine(Stage stage, int member) {
         this.stage = stage;
         this.world = stage.world();
-        seat = new Seat(stage.founders().roster(), stage.founders().group(), member);
+        seat = new Seat(stage.founders().nodesRoster(), stage.founders().group(), member);
         boolean isTwin = stage.network().machines().size() >= stage.founders().size();
         name = stage.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new Clock(world, stage.dice().nextDouble(0.95, 1.05));

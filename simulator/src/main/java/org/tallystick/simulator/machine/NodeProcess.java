@@ -1,5 +1,7 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.ledger.roster.Roster;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -73,12 +75,15 @@ final class NodeProcess implements ServingEffects {
     private Standing standing = Standing.CATCHING_UP;
     private boolean isAlive = true;
     private boolean isPaused;
+/** A node takes no connection from a group that it does not know. */
+private int groupsKnown;
 
     NodeProcess(Stage stage, Machine machine) {
         this.stage = stage;
         this.world = stage.world();
         this.machine = machine;
         Seat seat = machine.seat();
+groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = stage.founders().nodeKeys(seat.member());
         peers = stage.founders().members().stream()
                 .filter(peer -> peer != seat.member())
@@ -226,7 +231,8 @@ final class NodeProcess implements ServingEffects {
     }
 
     private void answerChild(NodeProcess child, long afterHeight) {
-        machine.costs().onAskedBy(child.machine);
+        if (child.machine.group() >= groupsKnown) { return; }
+machine.costs().onAskedBy(child.machine);
         after(
                 machine.drives().drawSyncMicros(),
                 () -> historyServer.governanceAfter(afterHeight).ifPresent(reply -> {
@@ -298,7 +304,10 @@ final class NodeProcess implements ServingEffects {
     }
 
     @Override
-    public void note(String event) {
+    public void rosterGrew(Roster roster) { groupsKnown = Math.max(groupsKnown, roster.groups().size()); }
+
+@Override
+public void note(String event) {
         world.trace(machine, () -> "notes: " + event);
     }
 

@@ -23,12 +23,12 @@ public record Stage(
         IntFunction<Stage> groups) {
 
     /** Returns one for each group. */
-    public static List<Stage> of(World world, int members, int groups, Tuning tuning) {
+    public static List<Stage> of(World world, int members, int groups, int founded, Tuning tuning) {
         var chronicle = new Chronicle(world);
         var signatures = new SignatureCache(1 << 15);
         var stages = new ArrayList<Stage>();
         for (int group = 0; group < groups; group++) {
-            Founders founders = Founders.of(members, groups).inGroup(group);
+            Founders founders = Founders.of(members, groups, founded).inGroup(group);
             var auditor = new Auditor(
                     world,
                     founders,

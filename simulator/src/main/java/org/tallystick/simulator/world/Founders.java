@@ -1,5 +1,7 @@
 package org.tallystick.simulator.world;
 
+import org.tallystick.ledger.roster.Charter;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,7 @@ public final class Founders {
         this.group = group;
     }
 
-    private Founders(int size, int groupCount) {
+    private Founders(int size, int groupCount, int founded) {
         authorities = new ArrayList<>();
         nodeKeys = new ArrayList<>();
         group = 0;
@@ -70,15 +72,20 @@ public final class Founders {
                                 new Address(NAMES.get(member), 2 * id + 2)))
                         .toList()))
                 .toList();
-        roster = Roster.founding("simulated", members, groups);
+        Roster grown = Roster.founding("simulated", members, groups.subList(0, founded));
+for (int id = founded; id < groupCount; id++) {
+byte[] message = new Charter(id, groups.get(id), List.of()).message(grown.exchange());
+grown = grown.with(new Charter(id, groups.get(id), authorities.stream().map(key -> key.sign(message)).toList()));
+}
+roster = grown;
     }
 
     public static Founders of(int size) {
-        return of(size, 1);
+        return of(size, 1, 1);
     }
 
-    public static Founders of(int size, int groups) {
-        return BY_SIZE.computeIfAbsent(List.of(size, groups), _ -> new Founders(size, groups));
+    /** The groups beyond the first {@code founded} have charters. */
+public static Founders of(int size, int groups, int founded) { return BY_SIZE.computeIfAbsent(List.of(size, groups, founded), _ -> new Founders(size, groups, founded));
     }
 
     /** The same members, with the keys of their nodes in another group. */
@@ -86,7 +93,10 @@ public final class Founders {
         return new Founders(this, other);
     }
 
-    public int group() {
+    /** What a node of this group starts with: no charters beyond its own. */
+public Roster nodesRoster() { Roster known = roster.asFounded(); while (known.groups().size() <= group) { known = known.with(roster.charters().get(known.charters().size())); } return known; }
+
+public int group() {
         return group;
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.bench.broker.tallystick;
 
+import org.tallystick.ledger.governance.CreateTopic;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +26,8 @@ import org.tallystick.node.local.ExchangeFolder;
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
 final class TallystickClients implements Clients {
     private static final int SHARED_SIGNATURES = 1 << 18;
-    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
+private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
     private final ExchangeFolder exchange;
     private final Options options;
@@ -50,7 +53,7 @@ final class TallystickClients implements Clients {
     public void createTopics() throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
-                    .map(topic -> client.createTopic(topic.name(), topic.partitions(), retentionOf(topic)))
+                    .map(topic -> client.createTopic(new CreateTopic(topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = options.topics().get(i);
@@ -66,7 +69,14 @@ final class TallystickClients implements Clients {
         }
     }
 
-    private static Retention retentionOf(TopicSpec topic) {
+    /** As its owner would: a topic that is busy enough to unbalance the groups goes to all of them. */
+private int spreadOf(TopicSpec topic) {
+int groups = exchange.roster().groups().size();
+double perGroup = options.topics().stream().mapToDouble(TopicSpec::expectedMessages).sum() / groups;
+return topic.expectedMessages() > BUSY_SHARE_OF_A_GROUP * perGroup ? groups : 1;
+}
+
+private static Retention retentionOf(TopicSpec topic) {
         Double seconds = topic.retentionSeconds();
         // Keeping messages longer than asked is allowed, and a topic keeps them for a second at least.
         return seconds == null

@@ -1,0 +1,137 @@
+package org.tallystick.ledger.governance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+
+class CatalogTest {
+    private static final int MEMBERS = 7;
+
+    private final Random random = new Random(1);
+    private final List<SigningKey> authorities =
+            Stream.generate(() -> SigningKey.generate(random)).limit(MEMBERS).toList();
+    private final Roster founding = Roster.founding(
+            "test",
+            IntStream.range(0, MEMBERS)
+                    .mapToObj(i -> new Member("member-" + i, authorities.get(i).verifyingKey()))
+                    .toList(),
+            List.of(newGroup()));
+    private final Catalog catalog = new Catalog(founding);
+
+    @Test
+    void anAddedGroupTakesTheTopicsThatComeAfterIt() {
+        List<Topic> topics = apply(
+                new CreateTopic("before", 2),
+                new AddGroup(signed(1, newGroup())),
+                new CreateTopic("after", 1),
+                new CreateTopic("spread", 3, Retention.DEFAULT, false, 9));
+
+        assertThat(topics).extracting(Topic::groups).containsExactly(List.of(0), List.of(1), List.of(1, 0));
+        assertThat(topics.get(2).partitionsIn(1)).containsExactly(4, 6);
+        assertThat(topics.get(2).partitionsIn(0)).containsExactly(5);
+    }
+
+    @Test
+    void aCharterHasNoEffectUnlessAllHaveSignedItAndItIsNext() {
+        Charter good = signed(1, newGroup());
+        var swapped = new ArrayList<>(good.group().nodes());
+        swapped.set(3, newGroup().node(3));
+        var oneSignsForAnother = new ArrayList<>(good.signatures());
+        oneSignsForAnother.set(6, good.signatures().get(5));
+
+        apply(
+                new AddGroup(new Charter(1, new Group(swapped), good.signatures())),
+                new AddGroup(new Charter(1, good.group(), oneSignsForAnother)),
+                new AddGroup(new Charter(1, good.group(), good.signatures().subList(0, 6))),
+                new AddGroup(signed(2, newGroup())),
+                new AddGroup(signed(1, founding.group(0))));
+        assertThat(catalog.roster()).isEqualTo(founding);
+
+        apply(new AddGroup(good), new AddGroup(good), new AddGroup(signed(1, newGroup())));
+        assertThat(catalog.roster().charters()).containsExactly(good);
+    }
+
+    @Test
+    void knowingACharterEarlyDoesNotChangeWhereTopicsGo() {
+        var informed = new Catalog(founding.with(signed(1, newGroup())));
+        Batch batch = batchOf(new CreateTopic("one", 1), new CreateTopic("two", 1));
+
+        assertThat(informed.apply(batch)).isEqualTo(catalog.apply(batch));
+    }
+
+    @Test
+    void onlyASignedCharterMayBeLongAndItExcusesNoOtherRecord() {
+        Charter charter = signed(1, newGroup());
+        var unsigned = new Charter(2, charter.group(), charter.signatures());
+        Encodable junk = out -> out.raw(new byte[3 * Catalog.MAX_COMMAND_BYTES]);
+
+        assertThat(Catalog.isTooLong(sliceOf(new CreateTopic("one", 1), new AddGroup(charter)), founding))
+                .isFalse();
+        assertThat(Catalog.isTooLong(sliceOf(new AddGroup(unsigned)), founding)).isTrue();
+        assertThat(Catalog.isTooLong(sliceOf(new AddGroup(charter), junk), founding))
+                .isTrue();
+    }
+
+    private List<Topic> apply(Encodable... commands) {
+        return catalog.apply(batchOf(commands));
+    }
+
+    private Batch batchOf(Encodable... commands) {
+        return Batch.after(catalog.head(), 0, 0, 0, 0, List.of(sliceOf(commands)));
+    }
+
+    private Slice sliceOf(Encodable... commands) {
+        var keys = PrivateKeys.generate(random);
+        var records = Records.of(Stream.of(commands).map(Encodable::encode).toList());
+        var header = new SliceHeader(
+                new PublisherId(new AppId(0, "admin", keys.publicKeys()), 0),
+                Catalog.GOVERNANCE_PARTITION,
+                1,
+                0,
+                commands.length,
+                records.root());
+        return new Slice(
+                header,
+                Authorship.sign(founding.exchange(), keys.signing(), List.of(header))
+                        .get(0),
+                records);
+    }
+
+    private Charter signed(int number, Group group) {
+        byte[] message = new Charter(number, group, List.of()).message(founding.exchange());
+        return new Charter(
+                number,
+                group,
+                authorities.stream().map(key -> key.sign(message)).toList());
+    }
+
+    private Group newGroup() {
+        var address = new Address("localhost", 1);
+        return new Group(
+                Stream.generate(() -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address))
+                        .limit(MEMBERS)
+                        .toList());
+    }
+}
