@@ -1,12 +1,11 @@
 package org.tallystick.cli;
 
-import java.util.concurrent.TimeUnit;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
@@ -23,7 +22,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
     private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
 
-@Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
+    @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;
 
     @Mixin
@@ -33,9 +32,12 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (TallyClient client = profile.connect()) {
             // Only the governance log knows of added groups. If it cannot be read, the founding ones are shown.
-client.listTopics().orTimeout(GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS).handle((_, _) -> null).join();
-List<MemberStatus> nodes = client.status(false).join();
-Roster roster = client.roster(); 
+            client.listTopics()
+                    .orTimeout(GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                    .handle((_, _) -> null)
+                    .join();
+            List<MemberStatus> nodes = client.status(false).join();
+            Roster roster = client.roster();
             if (json) {
                 System.out.println(
                         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(nodes));

@@ -26,7 +26,8 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             StatusCommand.class,
             KeysCommand.class,
-            RosterCommand.class, GroupCommand.class,
+            RosterCommand.class,
+            GroupCommand.class,
             CredentialCommand.class,
             NodeCommand.class
         },

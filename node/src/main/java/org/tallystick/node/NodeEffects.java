@@ -1,14 +1,11 @@
 package org.tallystick.node;
 
-import org.tallystick.ledger.roster.Roster;
-
-import org.tallystick.transport.Identity;
-
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
@@ -16,9 +13,11 @@ import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
+import org.tallystick.transport.Identity;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(Identity self, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+record NodeEffects(
+        Identity self, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
@@ -60,10 +59,12 @@ record NodeEffects(Identity self, PeerSender peers, ParentLinks parents, DiskThr
     }
 
     @Override
-    public void rosterGrew(Roster roster) { self.learn(roster); }
+    public void rosterGrew(Roster roster) {
+        self.learn(roster);
+    }
 
-@Override
-public void note(String event) {
+    @Override
+    public void note(String event) {
         LOG.info(event);
     }
 }

@@ -46,7 +46,11 @@ public final class Simulation {
         this.world = world;
         dice = world.dice();
         exchange = new SimulatedExchange(
-                world, dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)), groupCount, groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1), drawTuning(dice));
+                world,
+                dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)),
+                groupCount,
+                groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
+                drawTuning(dice));
         groups = exchange.groups();
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);

@@ -28,7 +28,7 @@ final class Traffic {
     private final double hugeChance;
     private int topicsAskedFor;
     private int messages;
-private boolean isAddingGroups;
+    private boolean isAddingGroups;
 
     Traffic(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -45,7 +45,8 @@ private boolean isAddingGroups;
 
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
-        var command = new CreateTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
+        var command = new CreateTopic(
+                "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
@@ -55,17 +56,24 @@ private boolean isAddingGroups;
     }
 
     /** The first topic stays in one group, so that one machine alone can serve all of it. */
-private int drawSpread() { int groups = exchange.groups().size(); return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1); }
+    private int drawSpread() {
+        int groups = exchange.groups().size();
+        return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1);
+    }
 
-/** Adds each group that has a charter, one after another, and a topic after each. */
-void addGroupsFrom(int group) {
-if (group < exchange.groups().size()) {
-isAddingGroups = true;
-exchange.addGroup(group, dice.nextInt(members), () -> { isAddingGroups = false; addTopic(); addGroupsFrom(group + 1); });
-}
-}
+    /** Adds each group that has a charter, one after another, and a topic after each. */
+    void addGroupsFrom(int group) {
+        if (group < exchange.groups().size()) {
+            isAddingGroups = true;
+            exchange.addGroup(group, dice.nextInt(members), () -> {
+                isAddingGroups = false;
+                addTopic();
+                addGroupsFrom(group + 1);
+            });
+        }
+    }
 
-private Retention drawRetention() {
+    private Retention drawRetention() {
         long millis = dice.anyScale(1_000, 8_000);
         long bytes = dice.anyScale(Limits.KIB, 64 * Limits.KIB);
         return dice.oneOf(List.of(
@@ -113,10 +121,12 @@ private Retention drawRetention() {
         if (dice.chance(0.25)) {
             world.after(dice.nextLong(durationMicros), this::addTopic);
         }
-if (exchange.groups().size() > 1) {
-world.after(dice.nextLong(durationMicros), this::addTopic);
-world.after(dice.nextLong(durationMicros), () -> addGroupsFrom(exchange.stage().founders().roster().foundingGroups()));
-}
+        if (exchange.groups().size() > 1) {
+            world.after(dice.nextLong(durationMicros), this::addTopic);
+            world.after(
+                    dice.nextLong(durationMicros),
+                    () -> addGroupsFrom(exchange.stage().founders().roster().foundingGroups()));
+        }
     }
 
     private Optional<TopicPartition> anyPartition() {
@@ -171,8 +181,9 @@ world.after(dice.nextLong(durationMicros), () -> addGroupsFrom(exchange.stage().
         anyPartition()
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
-                    RogueApp rogue =
-                            exchange.group(exchange.stage().auditor().groupOf(partition)).conspiracy().rogueApp();
+                    RogueApp rogue = exchange.group(exchange.stage().auditor().groupOf(partition))
+                            .conspiracy()
+                            .rogueApp();
                     if (dice.chance(0.4)) {
                         rogue.publishUnsigned(
                                 dice.nextInt(members),

@@ -1,9 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.ledger.log.Retention;
-
-import org.tallystick.ledger.governance.CreateTopic;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
@@ -130,20 +128,20 @@ class GroupsTest {
     }
 
     @Test
-void aSpreadTopicsPartitionsGoToTheEmptiestGroupsInTurn() {
-exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3), 0, topics::add);
-exchange.runUntil(() -> topics.size() > LEAF);
-Topic busy = topics.getLast();
-assertThat(IntStream.range(0, 5).map(busy::groupOf)).containsExactly(LEAF, 0, 1, LEAF, 0);
+    void aSpreadTopicsPartitionsGoToTheEmptiestGroupsInTurn() {
+        exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3), 0, topics::add);
+        exchange.runUntil(() -> topics.size() > LEAF);
+        Topic busy = topics.getLast();
+        assertThat(IntStream.range(0, 5).map(busy::groupOf)).containsExactly(LEAF, 0, 1, LEAF, 0);
 
-PublisherApp publisher = exchange.publisherAt(1, true);
-IntStream.range(0, 5).forEach(index -> publisher.publish(busy, index, "m" + index, 0));
-SubscriberApp subscriber = exchange.subscriberAt(2, busy);
-exchange.runUntilAppsAreDone();
-assertThat(subscriber.texts()).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
-}
+        PublisherApp publisher = exchange.publisherAt(1, true);
+        IntStream.range(0, 5).forEach(index -> publisher.publish(busy, index, "m" + index, 0));
+        SubscriberApp subscriber = exchange.subscriberAt(2, busy);
+        exchange.runUntilAppsAreDone();
+        assertThat(subscriber.texts()).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
+    }
 
-@Test
+    @Test
     void aNodeCostsNoMoreInALargerExchange() {
         GroupCosts few = GroupCosts.measure(4, 10);
         GroupCosts many = GroupCosts.measure(4, 30);

@@ -1,80 +1,44 @@
 package org.tallystick.acceptance.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.tallystick.node.local.FreePorts;
-
-import org.tallystick.node.local.Founding;
-
-import org.tallystick.adversary.Fault;
-
-import org.tallystick.adversary.ActiveFault;
-
-import org.tallystick.adversary.ExchangePlan;
-
-import org.tallystick.adversary.FaultyExchange;
-
-import org.tallystick.checker.receipt.ReceiptVerifier;
-
-import org.tallystick.checker.receipt.InvalidReceiptException;
-
-import org.tallystick.ledger.proof.InvalidProofException;
-
-import org.tallystick.ledger.governance.Topic;
-
-import org.tallystick.client.model.Receipt;
-
-import org.tallystick.client.model.Start;
-
-import org.tallystick.client.model.OutgoingMessage;
-
-import org.tallystick.client.model.PublisherOptions;
-
-import org.tallystick.client.model.ClientOptions;
-
-import org.tallystick.client.Subscriber;
-
-import org.tallystick.client.Publisher;
-
-import org.tallystick.client.TallyClient;
-
-import org.tallystick.client.ClientRuntime;
-
-import org.junit.jupiter.api.io.TempDir;
-
-import org.junit.jupiter.api.AfterEach;
-
-import org.junit.jupiter.api.BeforeEach;
-
-import org.junit.jupiter.api.Timeout;
-
-import org.junit.jupiter.api.Test;
-
-import java.util.stream.IntStream;
-
-import java.util.concurrent.CompletableFuture;
-
-import java.util.Objects;
-
-import java.util.TreeMap;
-
-import java.util.Map;
-
-import java.util.ArrayList;
-
-import java.util.List;
-
-import java.time.Duration;
-
-import java.nio.file.Path;
-
-import java.nio.file.Files;
-
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.ActiveFault;
+import org.tallystick.adversary.ExchangePlan;
+import org.tallystick.adversary.Fault;
+import org.tallystick.adversary.FaultyExchange;
+import org.tallystick.checker.receipt.InvalidReceiptException;
+import org.tallystick.checker.receipt.ReceiptVerifier;
+import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.FreePorts;
 
 /** Four members with two groups of real processes, to which a third is added. */
 @Timeout(600)
@@ -118,9 +82,11 @@ class ManyGroupsTest {
         exchange.begin(Fault.WIPE, 2).end();
         publishAndReadEverything();
         int wiped = exchange.folder().nodeNumber(2, 1);
-        exchange.local().await(wiped, "a voter", status -> status.partitions() == 3 * MEMBERS && status.abstaining() == 0);
+        exchange.local()
+                .await(wiped, "a voter", status -> status.partitions() == 3 * MEMBERS && status.abstaining() == 0);
 
-        IntStream.range(0, MEMBERS).forEach(member -> exchange.local().node(member).kill());
+        IntStream.range(0, MEMBERS)
+                .forEach(member -> exchange.local().node(member).kill());
         publishAndRead("TAMPER-1");
         exchange.local().startAll();
 
@@ -134,7 +100,9 @@ class ManyGroupsTest {
 
     private void addAGroup() throws IOException {
         for (int member = 0; member < MEMBERS; member++) {
-            tally("keys node --peer-address " + FreePorts.next() + " --client-address " + FreePorts.next() + " --out " + member + ".key").succeeded();
+            tally("keys node --peer-address " + FreePorts.next() + " --client-address " + FreePorts.next() + " --out "
+                            + member + ".key")
+                    .succeeded();
         }
         tally("group assemble 2 0.pub 2.pub 1.pub 3.pub --out swapped.json").succeeded();
         sign("swapped.json", 1).failedSaying("nothing was signed");
@@ -149,8 +117,10 @@ class ManyGroupsTest {
             Files.writeString(folder.resolve(member + ".json"), """
                     { "roster": "exchange/roster.json", "exchange": "%s", "charters": "charters", "group": 2,
                       "member": "%s", "keys": "%d.key", "data": "data-%3$d" }
-                    """.formatted(exchange.roster().exchange(), exchange.roster().memberName(member), member));
-            added.add(TallyProcess.tally(folder, Map.of("TALLY_JAVA_OPTS", "-Xms128m -Xmn64m"), "node " + member + ".json"));
+                    """.formatted(
+                            exchange.roster().exchange(), exchange.roster().memberName(member), member));
+            added.add(TallyProcess.tally(
+                    folder, Map.of("TALLY_JAVA_OPTS", "-Xms128m -Xmn64m"), "node " + member + ".json"));
         }
         added.forEach(node -> node.awaitOutput("This node is current"));
         tally("group add charters/group-2.json").succeeded();
@@ -161,7 +131,10 @@ class ManyGroupsTest {
     private void checkOffline(Receipt receipt) throws IOException, InvalidReceiptException {
         byte[] file = receipt.encode();
         Files.write(folder.resolve("late.receipt"), file);
-        assertThat(tally("verify late.receipt --roster exchange/roster.json").succeeded().out()).startsWith("VALID");
+        assertThat(tally("verify late.receipt --roster exchange/roster.json")
+                        .succeeded()
+                        .out())
+                .startsWith("VALID");
         var independent = new ReceiptVerifier(exchange.folder().rosterFile());
         assertThat(independent.verify(file).offset()).isEqualTo(receipt.offset());
 
@@ -173,22 +146,27 @@ class ManyGroupsTest {
             forgeries.getLast()[at] ^= 1;
         }
         for (byte[] forged : forgeries) {
-            assertThatThrownBy(() -> Receipt.verified(forged, exchange.roster())).isInstanceOf(InvalidProofException.class);
+            assertThatThrownBy(() -> Receipt.verified(forged, exchange.roster()))
+                    .isInstanceOf(InvalidProofException.class);
             assertThatThrownBy(() -> independent.verify(forged)).isInstanceOf(InvalidReceiptException.class);
         }
     }
 
     private TallyProcess.Result sign(String draft, int member) {
-        return tally("group sign " + draft + " --roster exchange/roster.json --mine " + member + ".pub --out " + member + ".sig --authority exchange/" + exchange.roster().memberName(member) + "/authority.key");
+        return tally("group sign " + draft + " --roster exchange/roster.json --mine " + member + ".pub --out " + member
+                + ".sig --authority exchange/" + exchange.roster().memberName(member) + "/authority.key");
     }
 
     private TallyProcess.Result tally(String arguments) {
-        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", "exchange/client.profile"), arguments).finish();
+        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", "exchange/client.profile"), arguments)
+                .finish();
     }
 
     /** It knows only the founding roster, and is at home with the member that lies. */
     private TallyClient newClient() {
-        return runtime.connect(exchange.folder().issue(1, "app-" + apps++), ClientOptions.DEFAULT.withRequestTimeout(Duration.ofMinutes(3)));
+        return runtime.connect(
+                exchange.folder().issue(1, "app-" + apps++),
+                ClientOptions.DEFAULT.withRequestTimeout(Duration.ofMinutes(3)));
     }
 
     private Topic create(String name) {
@@ -205,11 +183,14 @@ class ManyGroupsTest {
     private Receipt publishAndRead(String topic) {
         List<String> expected = Objects.requireNonNull(sent.get(topic));
         try (TallyClient client = newClient()) {
-            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofMinutes(3)));
+            Publisher publisher =
+                    client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofMinutes(3)));
             var receipts = new ArrayList<CompletableFuture<Receipt>>();
             for (int partition = 0; partition < MEMBERS; partition++) {
                 expected.add(topic + " " + expected.size());
-                receipts.add(publisher.send(OutgoingMessage.of(topic, expected.getLast().getBytes(UTF_8)).withPartition(partition)));
+                receipts.add(publisher.send(
+                        OutgoingMessage.of(topic, expected.getLast().getBytes(UTF_8))
+                                .withPartition(partition)));
             }
             receipts.forEach(CompletableFuture::join);
 
@@ -217,7 +198,9 @@ class ManyGroupsTest {
             subscriber.subscribe(topic, Start.beginning());
             var read = new ArrayList<String>();
             while (read.size() < expected.size() && !Thread.currentThread().isInterrupted()) {
-                subscriber.poll(Duration.ofSeconds(1)).forEach(message -> read.add(new String(Objects.requireNonNull(message.value()), UTF_8)));
+                subscriber
+                        .poll(Duration.ofSeconds(1))
+                        .forEach(message -> read.add(new String(Objects.requireNonNull(message.value()), UTF_8)));
             }
             assertThat(read).containsExactlyInAnyOrderElementsOf(expected);
             return receipts.getLast().join();

@@ -10,4 +10,5 @@ public record TopicSpec(
         String name,
         int firstPartition,
         int partitions,
-        @Nullable Double retentionSeconds, double expectedMessages) {}
+        @Nullable Double retentionSeconds,
+        double expectedMessages) {}

@@ -17,7 +17,8 @@ import org.tallystick.transport.config.KeyFile;
 
 /** One member's node on this machine, through all its restarts. Thread-safe. */
 public final class LocalNode {
-    private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(40);
+    private static final int EXIT_ON_SIGTERM = 143;
     private static final int LOG_TAIL_LINES = 15;
 
     private final ExchangeFolder folder;
@@ -26,6 +27,7 @@ public final class LocalNode {
     private final List<String> unexpectedExits = new ArrayList<>();
     private Launch launch;
     private @Nullable TiedProcess running;
+    private @Nullable TiedProcess asked;
 
     LocalNode(ExchangeFolder folder, int member, int group, Launch launch) {
         this.group = group;
@@ -73,6 +75,14 @@ public final class LocalNode {
         }
     }
 
+    /** SIGTERM, without waiting. */
+    public synchronized void askToStop() {
+        if (running != null) {
+            asked = running;
+            running.askToStop();
+        }
+    }
+
     /** SIGTERM, and waits. Returns the exit code, or nothing if it was not running. */
     public synchronized OptionalInt stop() {
         TiedProcess stopping = release();
@@ -116,6 +126,12 @@ public final class LocalNode {
 
     /** True also while it is paused. */
     public synchronized boolean isRunning() {
+        if (running != null
+                && running.equals(asked)
+                && !running.process().isAlive()
+                && running.process().exitValue() == EXIT_ON_SIGTERM) {
+            running = null;
+        }
         if (running != null && !running.process().isAlive()) {
             unexpectedExits.add("The node of " + name() + " ended with code "
                     + running.process().exitValue() + ". The end of " + folder.logFile(member, group) + ":\n"

@@ -1,7 +1,5 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.ledger.roster.Roster;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,8 +31,10 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Departure;
 import org.tallystick.serving.DoorSizes;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
@@ -75,15 +75,17 @@ final class NodeProcess implements ServingEffects {
     private Standing standing = Standing.CATCHING_UP;
     private boolean isAlive = true;
     private boolean isPaused;
-/** A node takes no connection from a group that it does not know. */
-private int groupsKnown;
+    /** A node takes no connection from a group that it does not know. */
+    private int groupsKnown;
+
+    private boolean isLeaving;
 
     NodeProcess(Stage stage, Machine machine) {
         this.stage = stage;
         this.world = stage.world();
         this.machine = machine;
         Seat seat = machine.seat();
-groupsKnown = seat.roster().groups().size();
+        groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = stage.founders().nodeKeys(seat.member());
         peers = stage.founders().members().stream()
                 .filter(peer -> peer != seat.member())
@@ -137,6 +139,24 @@ groupsKnown = seat.roster().groups().size();
         while (!isPaused && !frozen.isEmpty()) {
             run(frozen.removeFirst());
         }
+    }
+
+    void leave(Runnable exit) {
+        if (!isLeaving) {
+            isLeaving = true;
+            after(0, () -> depart(new Departure(serving), exit));
+        }
+    }
+
+    private void depart(Departure departure, Runnable exit) {
+        give(() -> {
+            boolean isOver = departure.isOver(replica, machine.clock().monotonicMicros());
+            after(Departure.STEP_MICROS, isOver ? exit : () -> depart(departure, exit));
+        });
+    }
+
+    boolean isLeaving() {
+        return isLeaving;
     }
 
     void die(boolean closesConnections) {
@@ -231,8 +251,10 @@ groupsKnown = seat.roster().groups().size();
     }
 
     private void answerChild(NodeProcess child, long afterHeight) {
-        if (child.machine.group() >= groupsKnown) { return; }
-machine.costs().onAskedBy(child.machine);
+        if (child.machine.group() >= groupsKnown) {
+            return;
+        }
+        machine.costs().onAskedBy(child.machine);
         after(
                 machine.drives().drawSyncMicros(),
                 () -> historyServer.governanceAfter(afterHeight).ifPresent(reply -> {
@@ -304,10 +326,12 @@ machine.costs().onAskedBy(child.machine);
     }
 
     @Override
-    public void rosterGrew(Roster roster) { groupsKnown = Math.max(groupsKnown, roster.groups().size()); }
+    public void rosterGrew(Roster roster) {
+        groupsKnown = Math.max(groupsKnown, roster.groups().size());
+    }
 
-@Override
-public void note(String event) {
+    @Override
+    public void note(String event) {
         world.trace(machine, () -> "notes: " + event);
     }
 

@@ -1,7 +1,5 @@
 package org.tallystick.simulator.world;
 
-import org.tallystick.ledger.roster.Charter;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,7 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
@@ -73,11 +72,14 @@ public final class Founders {
                         .toList()))
                 .toList();
         Roster grown = Roster.founding("simulated", members, groups.subList(0, founded));
-for (int id = founded; id < groupCount; id++) {
-byte[] message = new Charter(id, groups.get(id), List.of()).message(grown.exchange());
-grown = grown.with(new Charter(id, groups.get(id), authorities.stream().map(key -> key.sign(message)).toList()));
-}
-roster = grown;
+        for (int id = founded; id < groupCount; id++) {
+            byte[] message = new Charter(id, groups.get(id), List.of()).message(grown.exchange());
+            grown = grown.with(new Charter(
+                    id,
+                    groups.get(id),
+                    authorities.stream().map(key -> key.sign(message)).toList()));
+        }
+        roster = grown;
     }
 
     public static Founders of(int size) {
@@ -85,7 +87,8 @@ roster = grown;
     }
 
     /** The groups beyond the first {@code founded} have charters. */
-public static Founders of(int size, int groups, int founded) { return BY_SIZE.computeIfAbsent(List.of(size, groups, founded), _ -> new Founders(size, groups, founded));
+    public static Founders of(int size, int groups, int founded) {
+        return BY_SIZE.computeIfAbsent(List.of(size, groups, founded), _ -> new Founders(size, groups, founded));
     }
 
     /** The same members, with the keys of their nodes in another group. */
@@ -94,9 +97,15 @@ public static Founders of(int size, int groups, int founded) { return BY_SIZE.co
     }
 
     /** What a node of this group starts with: no charters beyond its own. */
-public Roster nodesRoster() { Roster known = roster.asFounded(); while (known.groups().size() <= group) { known = known.with(roster.charters().get(known.charters().size())); } return known; }
+    public Roster nodesRoster() {
+        Roster known = roster.asFounded();
+        while (known.groups().size() <= group) {
+            known = known.with(roster.charters().get(known.charters().size()));
+        }
+        return known;
+    }
 
-public int group() {
+    public int group() {
         return group;
     }
 

@@ -1,7 +1,5 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.ledger.governance.CreateTopic;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.ProofCache;
@@ -27,7 +26,7 @@ import org.tallystick.node.local.ExchangeFolder;
 final class TallystickClients implements Clients {
     private static final int SHARED_SIGNATURES = 1 << 18;
     private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
-private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
     private final ExchangeFolder exchange;
     private final Options options;
@@ -53,7 +52,8 @@ private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     public void createTopics() throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
-                    .map(topic -> client.createTopic(new CreateTopic(topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
+                    .map(topic -> client.createTopic(new CreateTopic(
+                            topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = options.topics().get(i);
@@ -70,13 +70,16 @@ private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     }
 
     /** As its owner would: a topic that is busy enough to unbalance the groups goes to all of them. */
-private int spreadOf(TopicSpec topic) {
-int groups = exchange.roster().groups().size();
-double perGroup = options.topics().stream().mapToDouble(TopicSpec::expectedMessages).sum() / groups;
-return topic.expectedMessages() > BUSY_SHARE_OF_A_GROUP * perGroup ? groups : 1;
-}
+    private int spreadOf(TopicSpec topic) {
+        int groups = exchange.roster().groups().size();
+        double perGroup = options.topics().stream()
+                        .mapToDouble(TopicSpec::expectedMessages)
+                        .sum()
+                / groups;
+        return topic.expectedMessages() > BUSY_SHARE_OF_A_GROUP * perGroup ? groups : 1;
+    }
 
-private static Retention retentionOf(TopicSpec topic) {
+    private static Retention retentionOf(TopicSpec topic) {
         Double seconds = topic.retentionSeconds();
         // Keeping messages longer than asked is allowed, and a topic keeps them for a second at least.
         return seconds == null
