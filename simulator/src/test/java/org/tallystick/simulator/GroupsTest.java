@@ -125,6 +125,9 @@ class GroupsTest {
         leaf.member(2).start();
         leaf.runUntilCaughtUp(leaf.machines());
         exchange.runUntil(() -> exchange.count(Milestone.REJOINED) == 1);
+        assertThat(leaf.member(2).views().get(topic.partitionId(0)))
+                .as("it votes only in a fresh view")
+                .isPositive();
     }
 
     @Test

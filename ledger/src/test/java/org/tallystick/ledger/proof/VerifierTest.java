@@ -25,6 +25,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -61,9 +62,10 @@ class VerifierTest {
 
     @Test
     void noGroupButTheFirstCanCertifyTheGovernanceLog() {
-        Batch usurped = Batch.after(ChainHead.genesis(roster.exchange(), 0), 1, 0, 1000, 0, first.slices());
-        var proof = new QuorumProof(Phase.ATTEST, Leaf.of(0, usurped), certificate.path(), certificate.votes());
-        assertRejected(() -> verifier.verify(new CertifiedHeader(List.of(usurped.header()), proof)), "only group 0");
+        var usurped = new BatchHeader(1, 0, 0, 1, 0, 1, 1, 1000, 0, first.hash(), first.hash());
+        var proof = new QuorumProof(
+                Phase.ATTEST, new Leaf(0, 0, 1, usurped.hash()), certificate.path(), certificate.votes());
+        assertRejected(() -> verifier.verify(new CertifiedHeader(List.of(usurped), proof)), "only group 0");
     }
 
     @Test
