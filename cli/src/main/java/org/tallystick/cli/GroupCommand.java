@@ -78,8 +78,7 @@ final class GroupCommand {
                     "The draft does not have " + mine + " in the place of " + roster.memberName(member)
                             + ", so nothing was signed. Send that file again to whoever assembled it, and tell the other members.");
         }
-        new RosterSignature(member, authority.sign(draft.message(roster.exchange())))
-                .write(NewFiles.require(out), roster);
+        RosterSignature.sign(roster, draft, member, authority).write(NewFiles.require(out), roster);
         System.out.println(
                 "Signed for group " + draft.number() + ". Send " + out + " to whoever will seal the charter.");
     }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 
 /** One member's word that a roster has its keys right, and that it will run an exchange with the others listed. */
@@ -19,6 +20,11 @@ public record RosterSignature(int member, Signature signature) {
                     + own.member().name() + " names, so nothing was signed. Use your own copy of your own file.");
         }
         return new RosterSignature(own.placeIn(roster), authority.sign(message(roster)));
+    }
+
+    /** The member's consent to a group that is to join the roster. */
+    public static RosterSignature sign(Roster roster, Charter draft, int member, SigningKey authority) {
+        return new RosterSignature(member, authority.sign(draft.message(roster.exchange())));
     }
 
     /** @throws ConfigException unless it is a member's signature of this very roster */
