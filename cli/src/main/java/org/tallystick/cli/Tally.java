@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             KeysCommand.class,
             RosterCommand.class,
+            GroupCommand.class,
             CredentialCommand.class,
             NodeCommand.class
         },

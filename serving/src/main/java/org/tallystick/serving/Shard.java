@@ -10,7 +10,6 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -124,10 +123,6 @@ public final class Shard {
 
     void readClock() {
         nowMicros = thread.nowMicros();
-    }
-
-    void onTopic(Topic topic) {
-        heights.add(topic);
     }
 
     void onPassed(SliceHeader slice) {

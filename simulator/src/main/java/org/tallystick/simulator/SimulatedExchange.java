@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.Browser;
@@ -55,7 +57,12 @@ public final class SimulatedExchange {
 
     /** The verbs about machines concern group 0 here. {@link #group} has the same verbs for the others. */
     public SimulatedExchange(World world, int members, int groupCount, Tuning tuning) {
-        this(Stage.of(world, members, groupCount, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
+        this(world, members, groupCount, groupCount, tuning);
+    }
+
+    /** The groups beyond the first {@code founded} have machines, but no part in the exchange before {@link #addGroup}. */
+    public SimulatedExchange(World world, int members, int groupCount, int founded, Tuning tuning) {
+        this(Stage.of(world, members, groupCount, founded, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
         groups.add(this);
         while (groups.size() < groupCount) {
             groups.add(new SimulatedExchange(stage.group(groups.size()), groups, apps));
@@ -145,6 +152,19 @@ public final class SimulatedExchange {
                 creation -> {
                     admin.kill();
                     whenCreated.accept(creation.topic());
+                },
+                admin::onUnexpected));
+    }
+
+    /** Submits the group's charter, and calls back once it is in the exchange. */
+    public void addGroup(int group, int home, Runnable whenAdded) {
+        Charter charter = Objects.requireNonNull(stage.founders().roster().charterOf(group));
+        var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+        admin.use(client -> admin.whenDone(
+                client.addGroup(charter),
+                _ -> {
+                    admin.kill();
+                    whenAdded.run();
                 },
                 admin::onUnexpected));
     }

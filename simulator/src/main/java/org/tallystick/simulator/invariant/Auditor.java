@@ -79,6 +79,10 @@ public final class Auditor {
         return apps;
     }
 
+    public int groupOf(int partition) {
+        return log.groupOf(partition);
+    }
+
     /** True for the partitions that this group orders, and for the governance log. */
     public boolean holds(int partition) {
         return partition == Catalog.GOVERNANCE_PARTITION || log.groupOf(partition) == group;

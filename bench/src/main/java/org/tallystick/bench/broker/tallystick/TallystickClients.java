@@ -16,6 +16,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.ProofCache;
@@ -24,6 +25,7 @@ import org.tallystick.node.local.ExchangeFolder;
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
 final class TallystickClients implements Clients {
     private static final int SHARED_SIGNATURES = 1 << 18;
+    private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
     private final ExchangeFolder exchange;
@@ -50,7 +52,8 @@ final class TallystickClients implements Clients {
     public void createTopics() throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
-                    .map(topic -> client.createTopic(topic.name(), topic.partitions(), retentionOf(topic)))
+                    .map(topic -> client.createTopic(new CreateTopic(
+                            topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = options.topics().get(i);
@@ -64,6 +67,16 @@ final class TallystickClients implements Clients {
         } catch (ExecutionException e) {
             throw new IOException("The topics could not be created: " + e.getCause(), e);
         }
+    }
+
+    /** As its owner would: a topic that is busy enough to unbalance the groups goes to all of them. */
+    private int spreadOf(TopicSpec topic) {
+        int groups = exchange.roster().groups().size();
+        double perGroup = options.topics().stream()
+                        .mapToDouble(TopicSpec::expectedMessages)
+                        .sum()
+                / groups;
+        return topic.expectedMessages() > BUSY_SHARE_OF_A_GROUP * perGroup ? groups : 1;
     }
 
     private static Retention retentionOf(TopicSpec topic) {
