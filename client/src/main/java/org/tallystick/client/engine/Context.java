@@ -17,6 +17,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
@@ -44,6 +45,7 @@ final class Context {
     final List<Runnable> closers = new ArrayList<>(1);
 
     private final Map<Integer, List<TagKey>> tagKeysByGroup = new TreeMap<>();
+    private final TreeMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
     private final ProofCache proofs;
     private long lastId;
 
@@ -54,7 +56,7 @@ final class Context {
         this.network = network;
         this.random = random;
         this.proofs = options.proofsOrNew();
-        this.verifier = new Verifier(roster, proofs);
+        this.verifier = new Verifier(roster, proofs, this::mayHost);
         this.home = Objects.checkIndex(
                 Objects.requireNonNullElse(
                         options.home(), identity.credential().app().member()),
@@ -64,9 +66,26 @@ final class Context {
     void learn(Roster grown) {
         if (grown.groups().size() > roster.groups().size()) {
             roster = grown;
-            verifier = new Verifier(grown, proofs);
+            verifier = new Verifier(grown, proofs, this::mayHost);
             network.rosterGrew(grown);
         }
+    }
+
+    /** From now on, only the groups that host the topic can certify its batches. */
+    void learn(Topic topic) {
+        topicsByFirstPartition.put(topic.firstPartition(), topic);
+    }
+
+    /** A proof about a topic that the client does not use is believed for nothing, so it need not be judged. */
+    private boolean mayHost(int group, int partition) {
+        Map.Entry<Integer, Topic> nearest =
+                roster.groups().size() == 1 ? null : topicsByFirstPartition.floorEntry(partition);
+        if (nearest == null) {
+            return true;
+        }
+        Topic topic = nearest.getValue();
+        int index = partition - topic.firstPartition();
+        return index >= topic.partitionCount() || topic.groupOf(index) == group;
     }
 
     long now() {

@@ -153,6 +153,7 @@ final class Topics {
 
     private Topic use(Topic topic) {
         used.put(topic.name(), topic);
+        context.learn(topic);
         return topic;
     }
 

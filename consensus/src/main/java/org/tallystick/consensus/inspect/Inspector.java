@@ -37,6 +37,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 
@@ -55,7 +56,7 @@ public final class Inspector {
     /** @param clockMicros monotonic */
     public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
         this.seat = seat;
-        this.verifier = new Verifier(seat.roster(), signatures);
+        this.verifier = new Verifier(seat.roster(), new ProofCache(signatures), (group, _) -> group == seat.groupId());
         this.apps = new KnownApps(seat, secret);
         this.publishers = new Publishers(seat, apps, clockMicros);
     }

@@ -27,15 +27,28 @@ import org.tallystick.ledger.roster.Roster;
 
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
+    /** What the caller knows of where topics are hosted. The roster alone does not say. */
+    public interface Placement {
+        Placement UNKNOWN = (group, partition) -> true;
+
+        boolean mayHost(int group, int partition);
+    }
+
     private final Roster roster;
+    private final Placement placement;
     private final ProofCache cache;
     private final @Nullable Charter charter;
 
     public Verifier(Roster roster, ProofCache cache) {
-        this(roster, cache, null);
+        this(roster, cache, Placement.UNKNOWN);
     }
 
-    private Verifier(Roster roster, ProofCache cache, @Nullable Charter charter) {
+    public Verifier(Roster roster, ProofCache cache, Placement placement) {
+        this(roster, cache, placement, null);
+    }
+
+    private Verifier(Roster roster, ProofCache cache, Placement placement, @Nullable Charter charter) {
+        this.placement = placement;
         this.charter = charter;
         this.roster = roster;
         this.cache = cache;
@@ -53,7 +66,7 @@ public final class Verifier {
                 added.number() >= roster.groups().size()
                         || roster.group(added.number()).equals(added.group()),
                 "the charter is not the one by which the group was added");
-        return new Verifier(roster, cache, added);
+        return new Verifier(roster, cache, placement, added);
     }
 
     private Group group(int number) throws InvalidProofException {
@@ -187,9 +200,11 @@ public final class Verifier {
                         && leaf.height() == header.height(),
                 "the certificate is for another batch");
         check(header.epoch() == roster.epoch(), "the batch is from another epoch than the roster");
-        check(
-                header.partition() != Catalog.GOVERNANCE_PARTITION || header.group() == GroupTree.ROOT,
-                "only group 0 orders the governance log");
+        if (header.partition() == Catalog.GOVERNANCE_PARTITION) {
+            check(header.group() == GroupTree.ROOT, "only group 0 orders the governance log");
+        } else {
+            check(placement.mayHost(header.group(), header.partition()), "another group hosts the partition");
+        }
     }
 
     /** Checks that a quorum of distinct members of the group each voted for this very leaf. */
