@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show what each node says about itself. Exits 1 if publishing cannot work.")
 final class StatusCommand implements Callable<Integer> {
+    private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
+
     @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;
 
@@ -28,8 +31,13 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (TallyClient client = profile.connect()) {
-            Roster roster = client.roster();
+            // Only the governance log knows of added groups. If it cannot be read, the founding ones are shown.
+            client.listTopics()
+                    .orTimeout(GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                    .handle((_, _) -> null)
+                    .join();
             List<MemberStatus> nodes = client.status(false).join();
+            Roster roster = client.roster();
             if (json) {
                 System.out.println(
                         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(nodes));

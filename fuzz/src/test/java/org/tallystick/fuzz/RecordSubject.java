@@ -11,6 +11,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.ChainHead;
 
@@ -41,7 +42,8 @@ final class RecordSubject implements Subject {
         try {
             switch (Subject.choiceOf(input, 3)) {
                 case CONTENT -> Content.decode(bytes);
-                case COMMAND -> Decoding.strictly(bytes, CreateTopic::read);
+                case COMMAND ->
+                    Decoding.strictly(bytes, bytes.length > 0 && bytes[0] == 2 ? AddGroup::read : CreateTopic::read);
                 default ->
                     Subject.require(Arrays.equals(Position.decode(bytes).encode(), bytes), "a position has two forms");
             }

@@ -11,6 +11,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.storage.Keeping;
+import org.tallystick.transport.config.CharterFile;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
@@ -75,7 +76,13 @@ public record NodeConfig(
                     "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
                             + " replaced: get the right one, and do not copy the fingerprint from this one");
         }
-        var seat = new Seat(roster, in.integer("group", 0, roster.groups().size() - 1, 0), in.member("member", roster));
+        int group = in.integer(
+                "group",
+                0,
+                in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1,
+                0);
+        Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
+        var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
         PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(in.path("keys")));
         if (!keys.publicKeys().equals(listed.keys())) {

@@ -5,6 +5,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
@@ -12,9 +13,11 @@ import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.PeerReads;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
+import org.tallystick.transport.Identity;
 
 /** Sends each of the replica's effects to the part that carries it out. */
-record NodeEffects(PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+record NodeEffects(
+        Identity self, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
@@ -53,6 +56,11 @@ record NodeEffects(PeerSender peers, ParentLinks parents, DiskThread disk, PeerR
                         "This node cannot reach a quorum. It refuses publishes, and serves what it holds as possibly stale.");
         }
         serving.standingChanged(standing);
+    }
+
+    @Override
+    public void rosterGrew(Roster roster) {
+        self.learn(roster);
     }
 
     @Override

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
@@ -40,12 +42,12 @@ class GroupsTest {
     @Test
     void eachGroupOrdersItsOwnTopicsAndAClientStaysConnectedOnlyToThoseThatItUses() {
         create();
-        assertThat(topics).extracting(Topic::group).containsExactly(0, 1, 2, 3, 4, 5);
+        assertThat(topics).extracting(topic -> topic.groupOf(0)).containsExactly(0, 1, 2, 3, 4, 5);
 
         for (Topic topic : topics) {
             PublisherApp publisher = publishAndRead(topic);
             exchange.runFor(10 * SECOND);
-            assertThat(publisher.process().groupsInUse()).containsExactly(topic.group());
+            assertThat(publisher.process().groupsInUse()).containsExactly(topic.groupOf(0));
         }
         assertThat(leaf.member(0).views()).containsOnlyKeys(topics.get(LEAF).partitionId(0));
     }
@@ -111,6 +113,18 @@ class GroupsTest {
     }
 
     @Test
+    void aStreamOfNewTopicsDoesNotStopAGroupWithSlowDisks() {
+        Topic topic = create();
+        PublisherApp publisher = publishAndRead(topic);
+        leaf.machines().forEach(machine -> machine.drives().setSyncTime(300 * World.MILLISECOND));
+        createTenASecondFor(13);
+
+        Publication late = publisher.publish(topic, 0, "late", 0);
+        createTenASecondFor(4);
+        assertThat(late.isAcknowledged()).isTrue();
+    }
+
+    @Test
     void aWipedNodeRejoinsFromItsOwnGroupAlone() {
         Topic topic = create();
         publishAndRead(topic);
@@ -123,6 +137,23 @@ class GroupsTest {
         leaf.member(2).start();
         leaf.runUntilCaughtUp(leaf.machines());
         exchange.runUntil(() -> exchange.count(Milestone.REJOINED) == 1);
+        assertThat(leaf.member(2).views().get(topic.partitionId(0)))
+                .as("it votes only in a fresh view")
+                .isPositive();
+    }
+
+    @Test
+    void aSpreadTopicsPartitionsGoToTheEmptiestGroupsInTurn() {
+        exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3), 0, topics::add);
+        exchange.runUntil(() -> topics.size() > LEAF);
+        Topic busy = topics.getLast();
+        assertThat(IntStream.range(0, 5).map(busy::groupOf)).containsExactly(LEAF, 0, 1, LEAF, 0);
+
+        PublisherApp publisher = exchange.publisherAt(1, true);
+        IntStream.range(0, 5).forEach(index -> publisher.publish(busy, index, "m" + index, 0));
+        SubscriberApp subscriber = exchange.subscriberAt(2, busy);
+        exchange.runUntilAppsAreDone();
+        assertThat(subscriber.texts()).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
     }
 
     @Test
@@ -138,6 +169,13 @@ class GroupsTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyPromiseHoldsThroughAStormInEachOfThreeGroups(long seed) {
         assertThat(Simulation.run(seed, 3, null).violation()).isNull();
+    }
+
+    private void createTenASecondFor(int seconds) {
+        for (int i = 0; i < 10 * seconds; i++) {
+            create();
+            exchange.runFor(SECOND / 10);
+        }
     }
 
     private void create(int count) {

@@ -31,6 +31,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.Departure;
@@ -74,6 +75,9 @@ final class NodeProcess implements ServingEffects {
     private Standing standing = Standing.CATCHING_UP;
     private boolean isAlive = true;
     private boolean isPaused;
+    /** A node takes no connection from a group that it does not know. */
+    private int groupsKnown;
+
     private boolean isLeaving;
 
     NodeProcess(Stage stage, Machine machine) {
@@ -81,6 +85,7 @@ final class NodeProcess implements ServingEffects {
         this.world = stage.world();
         this.machine = machine;
         Seat seat = machine.seat();
+        groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = stage.founders().nodeKeys(seat.member());
         peers = stage.founders().members().stream()
                 .filter(peer -> peer != seat.member())
@@ -246,6 +251,9 @@ final class NodeProcess implements ServingEffects {
     }
 
     private void answerChild(NodeProcess child, long afterHeight) {
+        if (child.machine.group() >= groupsKnown) {
+            return;
+        }
         machine.costs().onAskedBy(child.machine);
         after(
                 machine.drives().drawSyncMicros(),
@@ -315,6 +323,11 @@ final class NodeProcess implements ServingEffects {
             world.coverage().count(Milestone.CUT_OFF);
         }
         serving.standingChanged(changed);
+    }
+
+    @Override
+    public void rosterGrew(Roster roster) {
+        groupsKnown = Math.max(groupsKnown, roster.groups().size());
     }
 
     @Override

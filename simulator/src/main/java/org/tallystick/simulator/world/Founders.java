@@ -9,6 +9,7 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
@@ -47,7 +48,7 @@ public final class Founders {
         this.group = group;
     }
 
-    private Founders(int size, int groupCount) {
+    private Founders(int size, int groupCount, int founded) {
         authorities = new ArrayList<>();
         nodeKeys = new ArrayList<>();
         group = 0;
@@ -70,20 +71,38 @@ public final class Founders {
                                 new Address(NAMES.get(member), 2 * id + 2)))
                         .toList()))
                 .toList();
-        roster = Roster.founding("simulated", members, groups);
+        Roster grown = Roster.founding("simulated", members, groups.subList(0, founded));
+        for (int id = founded; id < groupCount; id++) {
+            byte[] message = new Charter(id, groups.get(id), List.of()).message(grown.exchange());
+            grown = grown.with(new Charter(
+                    id,
+                    groups.get(id),
+                    authorities.stream().map(key -> key.sign(message)).toList()));
+        }
+        roster = grown;
     }
 
     public static Founders of(int size) {
-        return of(size, 1);
+        return of(size, 1, 1);
     }
 
-    public static Founders of(int size, int groups) {
-        return BY_SIZE.computeIfAbsent(List.of(size, groups), _ -> new Founders(size, groups));
+    /** The groups beyond the first {@code founded} have charters. */
+    public static Founders of(int size, int groups, int founded) {
+        return BY_SIZE.computeIfAbsent(List.of(size, groups, founded), _ -> new Founders(size, groups, founded));
     }
 
     /** The same members, with the keys of their nodes in another group. */
     public Founders inGroup(int other) {
         return new Founders(this, other);
+    }
+
+    /** What a node of this group starts with: no charters beyond its own. */
+    public Roster nodesRoster() {
+        Roster known = roster.asFounded();
+        while (known.groups().size() <= group) {
+            known = known.with(roster.charters().get(known.charters().size()));
+        }
+        return known;
     }
 
     public int group() {
