@@ -12,7 +12,7 @@ Nothing here was measured: none of it is on the way of a message.
 |---|---|---|
 | How are signatures gathered? | Each in a file of its own. | Passing the roster round takes seven turns, and the slowest member holds up the rest. |
 | What stops a roster made up around a node's public keys? | `node.json` names the fingerprint that its member signed. | Checking all the signatures is not enough: the forger lists authority keys of its own, and signs with them. Pinning only the member's authority key would admit any draft that it had ever signed. |
-| Are addresses signed? | No, but `sign` checks the signer's own. | Every move would need every member's authority key. A false address can only deny service, since whoever answers must prove the key. |
+| Are addresses signed? | No. Members compare a separate hash of them. | Every move would need every member's authority key. A false address can only deny service, since whoever answers must prove the key. The first version checked only each member's own, and a review showed that the sealer could then route everybody through itself. |
 | Are member files signed? | No. | A signature by a key that the same file introduces proves nothing. The comparison of fingerprints does that work. |
 | Do clients check the signatures? | When they accept a credential. | At each start it would add nothing: the credential names the roster's hash. |
 | A key file that others can read? | Refused by nodes and by commands that sign. | A warning in a log is not read. Client profiles are not refused, since apps get them from all kinds of secret stores. |
