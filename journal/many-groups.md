@@ -54,3 +54,6 @@ a connection to every group. So it is chosen for each topic, and the benchmark c
 
 900 seeds with three groups broke no promise of safety. One hung, because of the simulator: it withheld surveys from a restarted node
 until a witness showed a counter that no peer had kept, although the node had since rejoined and needed no witness.
+
+The storms missed a wasted view change. A leader proposed a new topic's first batch before the shared height had reached the
+topic, so everyone rejected it. It came to light when a planted bug survived a test that expected view 0 in a healthy group.

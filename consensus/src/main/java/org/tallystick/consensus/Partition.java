@@ -144,7 +144,12 @@ final class Partition {
     }
 
     boolean maySpeak() {
-        return context.isDiskVouchedFor && !hasForgotten && createdAt <= context.sharedGovernanceHeight;
+        return context.isDiskVouchedFor && !hasForgotten && isKnownToAQuorum();
+    }
+
+    /** Until then a batch would name a governance height below the partition's creation, and be rejected. */
+    boolean isKnownToAQuorum() {
+        return createdAt <= context.sharedGovernanceHeight;
     }
 
     boolean mayVoteIn(long voteView) {

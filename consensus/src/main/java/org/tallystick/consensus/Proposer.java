@@ -43,6 +43,7 @@ final class Proposer {
 
     void consider(Partition partition) {
         if (partition.mayPropose
+                && partition.isKnownToAQuorum()
                 && !partition.isReady
                 && (hasRecordsToPropose(partition)
                         || inherited(partition) != null

@@ -53,6 +53,13 @@ class GroupsTest {
     }
 
     @Test
+    void aNewTopicsFirstMessageCostsNoViewChange() {
+        publishAndRead(create());
+
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
+    }
+
+    @Test
     void aNewClientPublishesAndReadsWhileGroupZeroIsDown() {
         Topic topic = create();
         exchange.groups().forEach(group -> group.runUntilCaughtUp(group.machines()));
@@ -120,14 +127,21 @@ class GroupsTest {
         exchange.cutPowerEverywhere();
         exchange.group(1).cutPowerEverywhere();
 
-        leaf.member(2).cutPower();
-        assertThat(leaf.member(2).drives().wipe()).isTrue();
-        leaf.member(2).start();
+        // Not the leader, whose absence would change the view anyway.
+        Machine wiped = leaf.member((leaf.leaderOf(topic.partitionId(0)) + 1) % 4);
+        Long viewBefore = wiped.views().get(topic.partitionId(0));
+        wiped.cutPower();
+        assertThat(wiped.drives().wipe()).isTrue();
+        // It hears of the topic only after it has found out that it has forgotten.
+        leaf.network()
+                .block((_, _, message) ->
+                        message instanceof HistoryReply && exchange.count(Milestone.AMNESIA_FOUND) == 0);
+        wiped.start();
         leaf.runUntilCaughtUp(leaf.machines());
         exchange.runUntil(() -> exchange.count(Milestone.REJOINED) == 1);
-        assertThat(leaf.member(2).views().get(topic.partitionId(0)))
+        assertThat(wiped.views().get(topic.partitionId(0)))
                 .as("it votes only in a fresh view")
-                .isPositive();
+                .isGreaterThan(viewBefore);
     }
 
     @Test
