@@ -25,6 +25,9 @@ import picocli.CommandLine.ScopeType;
             SubscribeCommand.class,
             VerifyCommand.class,
             StatusCommand.class,
+            KeysCommand.class,
+            RosterCommand.class,
+            GroupCommand.class,
             CredentialCommand.class,
             NodeCommand.class
         },

@@ -2,6 +2,7 @@ package org.tallystick.client;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
 
@@ -65,8 +67,9 @@ public final class TallyClient implements AutoCloseable {
         return connect(ClientProfile.read(profile), options);
     }
 
+    /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
     public Roster roster() {
-        return identity.roster();
+        return driver.network.roster();
     }
 
     public Publisher newPublisher(PublisherOptions options) {
@@ -121,9 +124,20 @@ public final class TallyClient implements AutoCloseable {
         return call(driver.engine::listTopics);
     }
 
-    /** Asks every node about itself. */
+    /** Adds a group to the exchange, unless this very charter has already. Its nodes should be running: it takes the next topics. */
+    public CompletableFuture<Roster> addGroup(Charter charter) {
+        return call(() -> driver.engine.addGroup(charter));
+    }
+
+    /** Asks every node in the {@link #roster} about itself. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
         return call(() -> driver.engine.status(withViews));
+    }
+
+    /** Asks the nodes of one group. */
+    public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+        Objects.checkIndex(group, roster().groups().size());
+        return call(() -> driver.engine.statusOf(group, withViews));
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages until {@link #reconnect}. */

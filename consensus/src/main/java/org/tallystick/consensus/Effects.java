@@ -8,6 +8,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -18,6 +19,12 @@ public interface Effects {
 
     /** Sends to every other member. */
     void broadcast(PeerMessage message);
+
+    /**
+     * Asks this member's node in the parent group for more of the governance log. The answer goes to {@link
+     * Replica#onGovernance}. Either may be dropped. Never called in group 0.
+     */
+    void askParent(int member, long afterHeight);
 
     /** Has the notary seal this, then calls {@link Replica#onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);
@@ -43,6 +50,9 @@ public interface Effects {
 
     /** The standing starts as {@link Standing#CATCHING_UP}. */
     void standingChanged(Standing standing);
+
+    /** The governance log has added groups, whose nodes may now connect. Also called while the replica is being made. */
+    default void rosterGrew(Roster roster) {}
 
     /** Something that an operator would want in the log. These are rare. */
     void note(String event);

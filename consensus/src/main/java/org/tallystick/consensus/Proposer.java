@@ -43,6 +43,7 @@ final class Proposer {
 
     void consider(Partition partition) {
         if (partition.mayPropose
+                && partition.isKnownToAQuorum()
                 && !partition.isReady
                 && (hasRecordsToPropose(partition)
                         || inherited(partition) != null
@@ -133,7 +134,7 @@ final class Proposer {
                             seat.groupId(),
                             seat.roster().epoch(),
                             context.wallMillis,
-                            partitions.governanceHeight(),
+                            partitions.governanceHeightToPropose(),
                             checkpoint),
                     List.of());
         }
@@ -152,7 +153,7 @@ final class Proposer {
                 seat.groupId(),
                 seat.roster().epoch(),
                 context.wallMillis,
-                partitions.governanceHeight(),
+                partitions.governanceHeightToPropose(),
                 List.of(slices));
         return new Proposal.Entry(partition.view(), batch, List.of(admissions));
     }

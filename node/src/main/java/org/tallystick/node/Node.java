@@ -3,8 +3,11 @@ package org.tallystick.node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.HistoryServer;
@@ -18,8 +21,10 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
+import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.upkeep.RebuildProgress;
@@ -27,10 +32,12 @@ import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.node.upkeep.SpaceWatch;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
+import org.tallystick.node.work.GracefulStop;
 import org.tallystick.node.work.PeerReads;
 import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.Departure;
 import org.tallystick.serving.Serving;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Keeping;
@@ -59,6 +66,8 @@ public final class Node implements AutoCloseable {
 
     private final Statistics statistics = new Statistics();
 
+    private @Nullable GracefulStop gracefulStop;
+
     private Node() {}
 
     /**
@@ -77,6 +86,11 @@ public final class Node implements AutoCloseable {
             node.close();
             throw e;
         }
+    }
+
+    /** Hands its partitions over and sends its clients away. Returns false if the time ran out. Then call {@link #close}. */
+    public boolean leave(Duration limit) throws InterruptedException {
+        return Objects.requireNonNull(gracefulStop).run(limit);
     }
 
     /** Finishes the flush under way, and closes the store. */
@@ -123,22 +137,33 @@ public final class Node implements AutoCloseable {
         DiskThread disk =
                 own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
         Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
-        PeerReads peerReads =
-                own(new PeerReads(seat.size(), new HistoryServer(store, readers::onDamage), peers), PeerReads::close);
+        var history = new HistoryServer(store, readers::onDamage);
+        PeerReads peerReads = own(new PeerReads(seat.size(), history, peers), PeerReads::close);
+        ChildLinks children = own(new ChildLinks(history, statistics), ChildLinks::close);
+        var parents = new ParentLinks(seat, self, inspector, peerLoops, replicaThread.newInbox(), statistics);
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         var scrubber = new Scrubber(
                 seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
         var inbound = new InboundPeers(
-                seat, inspector, peerLoops, outbound, replicaThread, scrubber::onReply, wiring::fromPeers, statistics);
+                seat,
+                inspector,
+                peerLoops,
+                outbound,
+                children,
+                replicaThread,
+                scrubber::onReply,
+                wiring::fromPeers,
+                statistics);
         var support = new ServingSupport(replicaThread, readers, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(peers, disk, peerReads, serving);
+        var effects = new NodeEffects(self, peers, parents, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
+        gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         listen("clients", config.clientListen(), address -> clients.listen(address, self));

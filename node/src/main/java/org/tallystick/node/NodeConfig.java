@@ -4,12 +4,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.storage.Keeping;
+import org.tallystick.transport.config.CharterFile;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
@@ -21,6 +23,7 @@ import org.tallystick.transport.config.Section;
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
+ * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
  */
 public record NodeConfig(
@@ -32,6 +35,7 @@ public record NodeConfig(
         int maxClients,
         int catchUpMibPerSecond,
         int diskMibPerSecond,
+        Duration handOverLimit,
         Threads threads,
         Scrubber.Pace scrub,
         Tuning tuning) {
@@ -64,26 +68,45 @@ public record NodeConfig(
     }
 
     private static NodeConfig parse(Section in) {
-        Roster roster = RosterFile.read(in.path("roster"));
-        var seat = new Seat(roster, in.integer("group", 0, roster.groups().size() - 1, 0), in.member("member", roster));
+        Roster roster = RosterFile.readSigned(in.path("roster"));
+        // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
+        if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
+            throw in.wrong(
+                    "exchange",
+                    "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
+                            + " replaced: get the right one, and do not copy the fingerprint from this one");
+        }
+        int group = in.integer(
+                "group",
+                0,
+                in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1,
+                0);
+        Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
+        var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
-        PrivateKeys keys = KeyFile.read(in.path("keys"));
+        PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(in.path("keys")));
         if (!keys.publicKeys().equals(listed.keys())) {
             throw in.wrong(
                     "keys",
                     "names a key file that is not the one the roster lists for " + roster.memberName(seat.member())
                             + " in group " + seat.groupId() + ". Check \"member\", \"group\" and \"roster\"");
         }
+        Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
+        Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
+        if (peerListen.equals(clientListen)) {
+            throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
+        }
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
         return new NodeConfig(
                 seat,
                 keys,
                 in.path("data"),
-                in.has("peerListen") ? in.address("peerListen") : listed.peerAddress(),
-                in.has("clientListen") ? in.address("clientListen") : listed.clientAddress(),
+                peerListen,
+                clientListen,
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
+                Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);

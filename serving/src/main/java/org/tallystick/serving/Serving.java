@@ -42,6 +42,7 @@ public final class Serving {
     private final ServingHost host;
     private final Catalog catalog;
     private final Heights heights = new Heights();
+    private final Counters counters = new Counters();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
     private Turn turn = new Turn();
@@ -57,10 +58,8 @@ public final class Serving {
         groupId = seat.groupId();
         this.host = host;
         catalog = new Catalog(seat.roster());
-        if (groupId == 0) {
-            heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        }
-        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(heights::add));
+        heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
+        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
             if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
                 governanceCommitted(partition.committed().height());
@@ -70,7 +69,6 @@ public final class Serving {
                 heights.raise(partition.partition(), certified.height());
             }
         }
-        var counters = new Counters();
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(
                     new Shard(seat, inspector, history, host, thread, counters, heights.copy(), threads.size())));
@@ -90,8 +88,8 @@ public final class Serving {
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
                 for (Topic topic : hostedTopics(batch)) {
-                    heights.add(topic);
-                    notice(shard -> shard.onTopic(topic));
+                    heights.add(topic, groupId);
+                    notice(shard -> shard.heights.add(topic, groupId));
                 }
             }
         }
@@ -116,6 +114,14 @@ public final class Serving {
     public void standingChanged(Standing changed) {
         standing = changed;
         notice(shard -> shard.onStanding(changed));
+    }
+
+    void sendClientsAway() {
+        mailboxes.forEach(mailbox -> mailbox.shard.thread.execute(mailbox.shard::sendClientsAway));
+    }
+
+    long connections() {
+        return counters.connections.sum();
     }
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
@@ -161,7 +167,7 @@ public final class Serving {
 
     private List<Topic> hostedTopics(Batch governance) {
         return catalog.apply(governance).stream()
-                .filter(topic -> topic.group() == groupId)
+                .filter(topic -> topic.groups().contains(groupId))
                 .toList();
     }
 }

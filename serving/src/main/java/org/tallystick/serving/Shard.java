@@ -10,7 +10,6 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -54,6 +53,7 @@ public final class Shard {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final ArrayDeque<Session> unsettled = new ArrayDeque<>();
     private boolean isSettling;
+    private boolean isLeaving;
 
     Shard(
             Seat seat,
@@ -87,6 +87,10 @@ public final class Shard {
         var session = new Session(this, app, link);
         sessions.add(session);
         counters.connections.increment();
+        if (isLeaving) {
+            // Before the standing, or the client would settle here first.
+            session.send(new ToClient.Leaving());
+        }
         session.send(new ToClient.StandingIs(standing));
         settle();
         return session;
@@ -121,10 +125,6 @@ public final class Shard {
         nowMicros = thread.nowMicros();
     }
 
-    void onTopic(Topic topic) {
-        heights.add(topic);
-    }
-
     void onPassed(SliceHeader slice) {
         for (Session session : acknowledgements.sessionsOf(slice.publisher())) {
             session.publishing.onPassed(slice);
@@ -147,6 +147,11 @@ public final class Shard {
                 session.publishing.intake.refuseWaiting();
             }
         }
+    }
+
+    void sendClientsAway() {
+        isLeaving = true;
+        new Farewells(this, sessions).step();
     }
 
     /** The shard has missed announcements, so it cannot tell what it owes its clients. They will connect again. */

@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.Browser;
@@ -44,15 +46,44 @@ public final class SimulatedExchange {
     private final Stage stage;
     private final World world;
     private final Conspiracy conspiracy;
-    private final List<App> apps = new ArrayList<>();
+    private final List<SimulatedExchange> groups;
+    private final List<App> apps;
     private int names;
 
     /** Its machines are not started yet. */
     public SimulatedExchange(World world, int members, Tuning tuning) {
-        this.world = world;
-        stage = Stage.of(world, members, tuning);
+        this(world, members, 1, tuning);
+    }
+
+    /** The verbs about machines concern group 0 here. {@link #group} has the same verbs for the others. */
+    public SimulatedExchange(World world, int members, int groupCount, Tuning tuning) {
+        this(world, members, groupCount, groupCount, tuning);
+    }
+
+    /** The groups beyond the first {@code founded} have machines, but no part in the exchange before {@link #addGroup}. */
+    public SimulatedExchange(World world, int members, int groupCount, int founded, Tuning tuning) {
+        this(Stage.of(world, members, groupCount, founded, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
+        groups.add(this);
+        while (groups.size() < groupCount) {
+            groups.add(new SimulatedExchange(stage.group(groups.size()), groups, apps));
+        }
+    }
+
+    private SimulatedExchange(Stage stage, List<SimulatedExchange> groups, List<App> apps) {
+        this.world = stage.world();
+        this.stage = stage;
+        this.groups = groups;
+        this.apps = apps;
         conspiracy = new Conspiracy(stage);
         stage.founders().members().forEach(member -> new Machine(stage, member));
+    }
+
+    public SimulatedExchange group(int group) {
+        return groups.get(group);
+    }
+
+    public List<SimulatedExchange> groups() {
+        return Collections.unmodifiableList(groups);
     }
 
     public Stage stage() {
@@ -125,6 +156,19 @@ public final class SimulatedExchange {
                 admin::onUnexpected));
     }
 
+    /** Submits the group's charter, and calls back once it is in the exchange. */
+    public void addGroup(int group, int home, Runnable whenAdded) {
+        Charter charter = Objects.requireNonNull(stage.founders().roster().charterOf(group));
+        var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+        admin.use(client -> admin.whenDone(
+                client.addGroup(charter),
+                _ -> {
+                    admin.kill();
+                    whenAdded.run();
+                },
+                admin::onUnexpected));
+    }
+
     public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
         return enrolled(new PublisherApp(stage, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
     }
@@ -143,7 +187,7 @@ public final class SimulatedExchange {
     }
 
     private Founders.App newApp(int home, String kind) {
-        return stage.founders().app(home, kind + "-" + names++);
+        return stage.founders().app(home, kind + "-" + group(0).names++);
     }
 
     private <A extends App> A enrolled(A app) {
@@ -200,6 +244,7 @@ public final class SimulatedExchange {
 
     private Optional<String> lagOf(Machine machine) {
         return stage.chronicle().partitions().stream()
+                .filter(stage.auditor()::holds)
                 .filter(partition -> machine.height(partition)
                         < stage.chronicle().log(partition).size())
                 .findFirst()
@@ -234,6 +279,7 @@ public final class SimulatedExchange {
         await(Invariant.EXPIRED_DATA_GOES, () -> {
             Chronicle chronicle = stage.chronicle();
             long allowedBytes = chronicle.partitions().stream()
+                    .filter(stage.auditor()::holds)
                     .flatMap(partition -> chronicle.log(partition).stream().skip(chronicle.trimmedHeights(partition)))
                     .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
                     .sum();

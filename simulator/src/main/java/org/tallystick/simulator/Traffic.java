@@ -28,6 +28,7 @@ final class Traffic {
     private final double hugeChance;
     private int topicsAskedFor;
     private int messages;
+    private boolean isAddingGroups;
 
     Traffic(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -44,13 +45,32 @@ final class Traffic {
 
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
-        var command = new CreateTopic("topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15));
+        var command = new CreateTopic(
+                "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
                 exchange.subscriberAt(dice.nextInt(members), topic);
             }
         });
+    }
+
+    /** The first topic stays in one group, so that one machine alone can serve all of it. */
+    private int drawSpread() {
+        int groups = exchange.groups().size();
+        return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1);
+    }
+
+    /** Adds each group that has a charter, one after another, and a topic after each. */
+    void addGroupsFrom(int group) {
+        if (group < exchange.groups().size()) {
+            isAddingGroups = true;
+            exchange.addGroup(group, dice.nextInt(members), () -> {
+                isAddingGroups = false;
+                addTopic();
+                addGroupsFrom(group + 1);
+            });
+        }
     }
 
     private Retention drawRetention() {
@@ -69,7 +89,7 @@ final class Traffic {
     }
 
     boolean hasAllTopics() {
-        return topics.size() == topicsAskedFor;
+        return topics.size() == topicsAskedFor && !isAddingGroups;
     }
 
     /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
@@ -100,6 +120,12 @@ final class Traffic {
         }
         if (dice.chance(0.25)) {
             world.after(dice.nextLong(durationMicros), this::addTopic);
+        }
+        if (exchange.groups().size() > 1) {
+            world.after(dice.nextLong(durationMicros), this::addTopic);
+            world.after(
+                    dice.nextLong(durationMicros),
+                    () -> addGroupsFrom(exchange.stage().founders().roster().foundingGroups()));
         }
     }
 
@@ -155,7 +181,9 @@ final class Traffic {
         anyPartition()
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
-                    RogueApp rogue = exchange.conspiracy().rogueApp();
+                    RogueApp rogue = exchange.group(exchange.stage().auditor().groupOf(partition))
+                            .conspiracy()
+                            .rogueApp();
                     if (dice.chance(0.4)) {
                         rogue.publishUnsigned(
                                 dice.nextInt(members),

@@ -53,8 +53,12 @@ public final class Layout {
     private void addTopic(StreamPlan stream, double share) {
         StreamSpec spec = stream.spec();
         int index = topics.size();
-        var topic =
-                new TopicSpec(topicName(spec.name(), index), partitionCount(), spec.partitions(), workload.retention());
+        var topic = new TopicSpec(
+                topicName(spec.name(), index),
+                partitionCount(),
+                spec.partitions(),
+                workload.retention(),
+                share * stream.expectedMessages());
         topics.add(topic);
         partitionWeights.put(
                 topic,

@@ -22,7 +22,7 @@ import org.tallystick.ledger.wire.ToClient;
 final class Route {
     private record Suspicion(Object accuser, Reason reason, String detail) {
         boolean sparesReaders() {
-            return reason == Reason.SLOW || reason == Reason.DISK_FULL;
+            return reason == Reason.SLOW || reason == Reason.DISK_FULL || reason == Reason.STOPPING;
         }
     }
 
@@ -234,6 +234,22 @@ final class Route {
         }
     }
 
+    /** A link that is being waited on stays in use until another member has answered, so nothing is held up. */
+    void onLeaving(Link link) {
+        if (context.options.homeOnly()) {
+            return;
+        }
+        String detail = "its node is about to stop";
+        if (uses(link) && isWaitedOn()) {
+            if (suspicion == null) {
+                search.hurry();
+            }
+            suspect(link, Reason.STOPPING, detail);
+        } else {
+            link.fail(Reason.STOPPING, detail);
+        }
+    }
+
     void onMessage(Link link, ToClient message) throws InvalidProofException {
         if (uses(link)) {
             withdraw(liveness);
@@ -261,6 +277,12 @@ final class Route {
             dropCurrent();
         }
         search.onGone(link);
+    }
+
+    void disconnectIfUnused() {
+        if (users.isEmpty()) {
+            disconnect();
+        }
     }
 
     /** Closes every link, and blames nobody. */

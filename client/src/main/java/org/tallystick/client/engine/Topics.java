@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.GovernanceReader.Assurance;
 import org.tallystick.client.model.ClientException;
@@ -11,21 +12,34 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
 
-/** Finds, lists and creates topics. */
+/**
+ * Finds, lists and creates topics, and adds groups. Any group can prove that a topic exists, so clients spread their look-ups, and need
+ * group 0 only to create topics or to learn that one does not exist.
+ */
 final class Topics {
+    /** How long the group first asked has to itself. */
+    private static final long HEAD_START_MICROS = 3 * Agenda.SECONDS;
+
     private final Context context;
     private final Routes routes;
     private final GovernanceReader governance;
     private final Map<String, Topic> used = new HashMap<>(2);
     private @Nullable PublisherEngine commands;
+    private @Nullable GovernanceReader follower;
 
     Topics(Context context, Routes routes) {
         this.context = context;
         this.routes = routes;
-        this.governance = new GovernanceReader(context, routes.main(0));
+        this.governance = new GovernanceReader(context, routes.main(GroupTree.ROOT));
     }
 
     @Nullable
@@ -40,17 +54,106 @@ final class Topics {
             context.agenda.later(() -> found.accept(known));
             return;
         }
-        governance.await(
-                catalog -> catalog.topic(name).isPresent(),
-                Assurance.QUORUM,
-                deadlineMicros,
-                (catalog, isConfirmed) ->
-                        catalog.topic(name).map(this::use).ifPresentOrElse(found, () -> failed.accept(missing(name))),
-                failed);
+        var search = new Search(name, deadlineMicros, found, failed);
+        if (context.roster.groups().size() == 1) {
+            search.askRoot();
+        } else {
+            search.askFollower();
+        }
+    }
+
+    /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
+    private final class Search {
+        private final String name;
+        private final long deadlineMicros;
+        private final Consumer<Topic> found;
+        private final Consumer<ClientException> failed;
+        private final Agenda.Alarm headStart = context.agenda.alarm(this::askRoot);
+        private boolean hasAskedRoot;
+        private boolean isOver;
+
+        Search(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+            this.name = name;
+            this.deadlineMicros = deadlineMicros;
+            this.found = found;
+            this.failed = failed;
+        }
+
+        void askFollower() {
+            headStart.setIn(HEAD_START_MICROS);
+            follower()
+                    .await(
+                            this::isAnsweredBy,
+                            Assurance.ONE_MEMBER,
+                            deadlineMicros,
+                            (catalog, isConfirmed) -> catalog.topic(name).ifPresentOrElse(this::succeed, this::askBoth),
+                            this::fail);
+        }
+
+        /** The follower is still listened to, because group 0 may be down. */
+        private void askBoth() {
+            if (!isOver) {
+                askRoot();
+                follower()
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> catalog.topic(name).ifPresent(this::succeed),
+                                this::fail);
+            }
+        }
+
+        void askRoot() {
+            if (!hasAskedRoot) {
+                hasAskedRoot = true;
+                governance.await(
+                        this::isAnsweredBy,
+                        Assurance.QUORUM,
+                        deadlineMicros,
+                        (catalog, isConfirmed) ->
+                                catalog.topic(name).ifPresentOrElse(this::succeed, () -> fail(missing(name))),
+                        this::fail);
+            }
+        }
+
+        private boolean isAnsweredBy(Catalog catalog) {
+            return isOver || catalog.topic(name).isPresent();
+        }
+
+        private void succeed(Topic topic) {
+            if (end()) {
+                found.accept(use(topic));
+            }
+        }
+
+        private void fail(ClientException error) {
+            if (end()) {
+                failed.accept(error);
+            }
+        }
+
+        private boolean end() {
+            boolean isFirst = !isOver;
+            isOver = true;
+            headStart.cancel();
+            return isFirst;
+        }
+    }
+
+    private GovernanceReader follower() {
+        if (follower == null) {
+            follower = new GovernanceReader(
+                    context,
+                    routes.main(
+                            context.random.nextInt(1, context.roster.groups().size())));
+        }
+        return follower;
     }
 
     private Topic use(Topic topic) {
         used.put(topic.name(), topic);
+        context.learn(topic);
         return topic;
     }
 
@@ -94,7 +197,50 @@ final class Topics {
         return result;
     }
 
-    private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
+    CompletableFuture<Roster> addGroup(Charter charter) {
+        var result = new CompletableFuture<Roster>();
+        if (!charter.isSignedByAllOf(context.roster)) {
+            context.fail(
+                    result,
+                    new ClientException(
+                            Failure.NOT_AUTHENTIC, "Not every member has signed the charter, so nothing was sent."));
+            return result;
+        }
+        governance.await(
+                catalog -> charter.number() < catalog.roster().groups().size(),
+                Assurance.QUORUM,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> {
+                    if (charter.number() == catalog.roster().groups().size()) {
+                        submit(
+                                new AddGroup(charter),
+                                result,
+                                (after, height) -> conclude(charter, after.roster(), result));
+                    } else {
+                        conclude(charter, catalog.roster(), result);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
+        int groups = roster.groups().size();
+        if (charter.number() < groups && roster.group(charter.number()).equals(charter.group())) {
+            result.complete(roster);
+            return;
+        }
+        String why = charter.number() == groups
+                ? "one of its keys is already in the roster"
+                : "the next group's number is " + groups;
+        result.completeExceptionally(new ClientException(
+                Failure.GROUP_NOT_ADDED,
+                "Group " + charter.number() + " was not added, and nothing has changed: " + why
+                        + ". Make and sign another charter."));
+    }
+
+    /** Logs a command, and then shows the catalog once it has reached the command's height. */
+    private void submit(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         if (commands == null) {
             // An instance of its own, so that two processes of one app can create topics without fencing each other.
             PublisherOptions options = PublisherOptions.DEFAULT
@@ -103,35 +249,36 @@ final class Topics {
             commands = new PublisherEngine(context, routes, this, options, bytes -> {});
         }
         commands.sendCommand(command).whenComplete((receipt, error) -> {
-            if (error == null) {
-                readOutcome(command, receipt.proof().batch().header().height(), result);
-            } else {
+            if (error != null) {
                 result.completeExceptionally(error);
+                return;
             }
+            long height = receipt.proof().batch().header().height();
+            governance.expect(height);
+            governance.await(
+                    catalog -> catalog.head().height() >= height,
+                    Assurance.QUORUM,
+                    context.requestDeadline(),
+                    (catalog, isConfirmed) -> whenRead.accept(catalog, height),
+                    result::completeExceptionally);
         });
     }
 
-    private void readOutcome(CreateTopic command, long height, CompletableFuture<TopicCreation> result) {
-        governance.expect(height);
-        governance.await(
-                catalog -> catalog.head().height() >= height,
-                Assurance.QUORUM,
-                context.requestDeadline(),
-                (catalog, isConfirmed) -> {
-                    Topic topic = catalog.topic(command.name()).orElse(null);
-                    if (topic == null) {
-                        result.completeExceptionally(new ClientException(
-                                Failure.TOPIC_LIMIT,
-                                "Topic '" + command.name() + "' was not created: no group has room for "
-                                        + command.partitionCount() + " more partitions. Ask for fewer."));
-                    } else {
-                        boolean isOurs = topic.createdAtHeight() == height
-                                && topic.partitionCount() == command.partitionCount()
-                                && topic.retention().equals(command.retention());
-                        result.complete(new TopicCreation(use(topic), !isOurs));
-                    }
-                },
-                result::completeExceptionally);
+    private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
+        submit(command, result, (catalog, height) -> {
+            Topic topic = catalog.topic(command.name()).orElse(null);
+            if (topic == null) {
+                result.completeExceptionally(new ClientException(
+                        Failure.TOPIC_LIMIT,
+                        "Topic '" + command.name() + "' was not created: no group has room for "
+                                + command.partitionCount() + " more partitions. Ask for fewer."));
+            } else {
+                boolean isOurs = topic.createdAtHeight() == height
+                        && topic.partitionCount() == command.partitionCount()
+                        && topic.retention().equals(command.retention());
+                result.complete(new TopicCreation(use(topic), !isOurs));
+            }
+        });
     }
 
     void close() {
@@ -139,5 +286,8 @@ final class Topics {
             commands.close();
         }
         governance.failAll(Context.closed());
+        if (follower != null) {
+            follower.failAll(Context.closed());
+        }
     }
 }

@@ -9,8 +9,12 @@ public enum Purpose {
     ENVELOPE("envelope"),
     /** A publisher's slices. */
     REQUEST("request"),
+    /** A member's consent to a new group. */
+    CHARTER("charter"),
     /** A member's word that an app is its own. */
     CREDENTIAL("credential"),
+    /** A member's word that it agrees to a roster. */
+    ROSTER("roster"),
     /** A node's or app's word that a TLS key is its own. */
     TLS_KEY("tls-key");
 

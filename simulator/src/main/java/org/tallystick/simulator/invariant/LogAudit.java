@@ -40,6 +40,16 @@ final class LogAudit {
         this.chronicle = chronicle;
     }
 
+    int groupOf(int partition) {
+        return catalog.topicOf(partition)
+                .map(topic -> topic.groupOf(partition - topic.firstPartition()))
+                .orElse(0);
+    }
+
+    long createdAt(int partition) {
+        return catalog.topicOf(partition).map(Topic::createdAtHeight).orElse(0L);
+    }
+
     void allowDate(long millis) {
         latestDateAllowed = Math.max(latestDateAllowed, millis);
     }

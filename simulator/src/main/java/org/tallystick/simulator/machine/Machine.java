@@ -24,6 +24,7 @@ public final class Machine {
     private final String name;
     private final Clock clock;
     private final Drives drives;
+    private final Costs costs = new Costs();
     private Conduct conduct = Conduct.HONEST;
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
@@ -34,7 +35,7 @@ public final class Machine {
     public Machine(Stage stage, int member) {
         this.stage = stage;
         this.world = stage.world();
-        seat = new Seat(stage.founders().roster(), 0, member);
+        seat = new Seat(stage.founders().nodesRoster(), stage.founders().group(), member);
         boolean isTwin = stage.network().machines().size() >= stage.founders().size();
         name = stage.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new Clock(world, stage.dice().nextDouble(0.95, 1.05));
@@ -42,7 +43,11 @@ public final class Machine {
         stage.network().add(this);
     }
 
+    /** Like an operator out of patience, it first ends a process that is still handing over. */
     public void start() {
+        if (process != null && process.isLeaving()) {
+            exit();
+        }
         if (process == null) {
             if (hasRun) {
                 world.record(Milestone.RESTART, this);
@@ -55,6 +60,21 @@ public final class Machine {
     /** Like kill -9: what was written but not synced is still in the operating system's cache. */
     public void kill() {
         stop(Fault.PROCESS_KILLED);
+    }
+
+    /** Like SIGTERM. The process ends by itself, a little later. */
+    public void askToStop() {
+        if (process != null) {
+            world.record(Fault.GRACEFUL_STOP, this);
+            process.leave(this::exit);
+        }
+    }
+
+    private void exit() {
+        world.trace(this, () -> "exits");
+        Objects.requireNonNull(process).die(true);
+        process = null;
+        drives.crash(false);
     }
 
     public void cutPower() {
@@ -185,6 +205,14 @@ public final class Machine {
 
     public int member() {
         return seat.member();
+    }
+
+    public Costs costs() {
+        return costs;
+    }
+
+    public int group() {
+        return seat.groupId();
     }
 
     public Clock clock() {

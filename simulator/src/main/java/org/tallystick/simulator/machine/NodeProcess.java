@@ -21,15 +21,20 @@ import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Departure;
 import org.tallystick.serving.DoorSizes;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
@@ -70,12 +75,17 @@ final class NodeProcess implements ServingEffects {
     private Standing standing = Standing.CATCHING_UP;
     private boolean isAlive = true;
     private boolean isPaused;
+    /** A node takes no connection from a group that it does not know. */
+    private int groupsKnown;
+
+    private boolean isLeaving;
 
     NodeProcess(Stage stage, Machine machine) {
         this.stage = stage;
         this.world = stage.world();
         this.machine = machine;
         Seat seat = machine.seat();
+        groupsKnown = seat.roster().groups().size();
         PrivateKeys keys = stage.founders().nodeKeys(seat.member());
         peers = stage.founders().members().stream()
                 .filter(peer -> peer != seat.member())
@@ -129,6 +139,24 @@ final class NodeProcess implements ServingEffects {
         while (!isPaused && !frozen.isEmpty()) {
             run(frozen.removeFirst());
         }
+    }
+
+    void leave(Runnable exit) {
+        if (!isLeaving) {
+            isLeaving = true;
+            after(0, () -> depart(new Departure(serving), exit));
+        }
+    }
+
+    private void depart(Departure departure, Runnable exit) {
+        give(() -> {
+            boolean isOver = departure.isOver(replica, machine.clock().monotonicMicros());
+            after(Departure.STEP_MICROS, isOver ? exit : () -> depart(departure, exit));
+        });
+    }
+
+    boolean isLeaving() {
+        return isLeaving;
     }
 
     void die(boolean closesConnections) {
@@ -208,6 +236,48 @@ final class NodeProcess implements ServingEffects {
     }
 
     @Override
+    public void askParent(int member, long afterHeight) {
+        Machine parent = stage.group(GroupTree.parentOf(machine.group()))
+                .network()
+                .machines()
+                .get(member);
+        var question = new HistoryQuery(0, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
+        stage.network().sendAcrossGroups(machine, parent, question, () -> {
+            NodeProcess asked = parent.process();
+            if (asked != null) {
+                asked.answerChild(this, afterHeight);
+            }
+        });
+    }
+
+    private void answerChild(NodeProcess child, long afterHeight) {
+        if (child.machine.group() >= groupsKnown) {
+            return;
+        }
+        machine.costs().onAskedBy(child.machine);
+        after(
+                machine.drives().drawSyncMicros(),
+                () -> historyServer.governanceAfter(afterHeight).ifPresent(reply -> {
+                    for (PeerMessage said : machine.conduct().say(child.machine.member(), reply)) {
+                        child.stage
+                                .network()
+                                .sendAcrossGroups(machine, child.machine, said, () -> child.hearParent(machine, said));
+                    }
+                }));
+    }
+
+    private void hearParent(Machine parent, PeerMessage message) {
+        run(() -> {
+            try {
+                Inspected answer = inspector.inspectFromParent(parent.member(), message);
+                give(() -> replica.onGovernance(answer));
+            } catch (InvalidProofException e) {
+                parent.onRejected(e);
+            }
+        });
+    }
+
+    @Override
     public void flush(Flush flush) {
         after(machine.drives().drawSyncMicros(), () -> {
             List<Envelope> envelopes = notary.seal(flush);
@@ -253,6 +323,11 @@ final class NodeProcess implements ServingEffects {
             world.coverage().count(Milestone.CUT_OFF);
         }
         serving.standingChanged(changed);
+    }
+
+    @Override
+    public void rosterGrew(Roster roster) {
+        groupsKnown = Math.max(groupsKnown, roster.groups().size());
     }
 
     @Override
