@@ -1,4 +1,5 @@
-# workloads/liars.yaml, short and small.
+# The first lies of workloads/liars.yaml, short and small. They cost the liars their partitions for longer than
+# the whole run, so the lies that only a leader can tell are in lying-leaders.yaml.
 seed: 104
 seconds: 27
 warmup: 2
@@ -17,7 +18,5 @@ faults:
   - {at: 3, for: 4, do: equivocate, members: [1, 6]}
   - {at: 7, for: 4, do: tamper, members: [1, 6]}
   - {at: 11, for: 4, do: stale, members: [1, 6]}
-  - {at: 15, for: 4, do: censor, members: [1, 6]}
-  - {at: 19, for: 4, do: drag, members: [1], ms: 600}
   - {at: 19, for: 4, do: slow_disk, members: [6], ms: 100}
   - {at: 23, for: 3, do: spam, members: [1, 6]}

@@ -30,7 +30,7 @@ class RunsTest {
     Path out;
 
     @ParameterizedTest
-    @ValueSource(strings = {"pause", "liars", "blackout"})
+    @ValueSource(strings = {"pause", "liars", "lying-leaders", "blackout"})
     void everyFaultFiresAndEveryMessageArrives(String name) throws IOException {
         int exitCode =
                 BenchCommand.execute(WORKLOADS + name + ".yaml", "--out", out.toString(), "--load-processes", "2");
