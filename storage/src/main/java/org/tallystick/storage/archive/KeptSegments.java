@@ -53,6 +53,11 @@ final class KeptSegments {
 
     /** Names the segments durably, before the file that points into them exists. Returns false if the disk cannot. */
     static boolean keep(Disk disk, Spares spares, long file, JournalSpan span) throws IOException {
+        // After a start from the older state file, the segment that ended with that file's last frame may have been
+        // reused.
+        if (!disk.exists(Segments.name(span.firstSegment()))) {
+            return false;
+        }
         for (int segment = span.firstSegment(); segment <= span.lastSegment(); segment++) {
             if (!disk.link(Segments.name(segment), name(file, segment - span.firstSegment()))) {
                 retire(disk, spares, file);
