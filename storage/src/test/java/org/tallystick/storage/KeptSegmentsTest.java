@@ -95,6 +95,22 @@ class KeptSegmentsTest {
         Model.of(script).assertHistory(machine.start(), machine.random);
     }
 
+    /** Found by the simulator. The older state file's last frame filled its segment, which was then reused. */
+    @Test
+    void aStartFromTheOlderStateFileNeedsNoSegmentThatItCovers() throws IOException {
+        List<List<JournalRecord>> script = script(new Traffic(), 14, 4 * LARGE_BYTES, 1000);
+        machine.run(script.subList(0, 1)).close();
+        machine.run(script.subList(1, 2)).close();
+        Store store = machine.start();
+        script.subList(2, 5).forEach(store::appendAndSync);
+        machine.losePower();
+        machine.disk.flipBit(machine.files("state-").getLast(), 70);
+
+        store = machine.run(script.subList(5, 14));
+
+        Model.of(script).assertHistory(store, machine.random);
+    }
+
     @Test
     void keptSegmentsExpireAndAreWrittenOver() {
         var traffic = new Traffic(_ -> new Retention(30_000, Retention.UNLIMITED));
