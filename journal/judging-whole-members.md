@@ -48,3 +48,21 @@ of `liars.yaml` cut to three faults of 14 to 18 s each. Delivery p99 was 43 to 6
   Now only a timer that ran out at this replica counts.
 - Once the spammer called itself unfit, its false requests to rejoin were honoured: 5,154 leader changes in a run where about 3,400
   were due. Answering its questions about history took another core. A member whose messages are rejected now gets neither.
+
+## A leader that equivocates need not be late
+
+The first full run of `liars.yaml` at scale 0.1 had messages of 12 s during `equivocate`. A log of the patience showed why.
+Three honest replicas and the two liars certify each batch, and the other two must fetch it. That slows *every* leader, to
+several hundred milliseconds, so patience grew to 2 s and beyond before the liars' partitions had been late for twice that.
+
+But a replica that was shown one batch, and then sees a quorum's proof of another for the same view and height, knows who
+lied. It now accuses that leader at once (8a48d2f). One run each of 18 s of `equivocate` at 25,000 messages a second, with half
+of the clients, on a machine that was also building:
+
+| | p99 of the run | Longest message | Back to normal after |
+|---|---|---|---|
+| By timers | 3.0 s | 4.6 s | 8 s |
+| By the rival batch | 774 ms | 1.9 s | 3 s |
+
+The race itself remains for any other lie that slows all leaders. `RunsTest` had to be split, as its liars no longer led
+anything by the time that they were to censor and drag.
