@@ -3,6 +3,25 @@
 Three targets were set for retention and catch-up. Each figure below is one run on one 32-core machine.
 [docs/benchmarks.md](../docs/benchmarks.md) has the commands, and [docs/sizing.md](../docs/sizing.md) what follows for 30 days.
 
+## Where they stand, after the work on speed
+
+Commit 187a5e7, one run each with `tools/targets`. The machine was also building and testing, at low priority, on 10 of its cores.
+The sections after this one are the first measurements, from before that work.
+
+| Target | Measured | |
+|---|---|---|
+| Returning subscribers reach the head within 60 s (`catch-up.yaml`, 0.08) | 35.2 s, no violation | met |
+| Brokers' memory within 1.5 times | 1.2 times | met |
+| Live p99 within twice, in each 5 s | 6.1 times: 300 ms against 49, and over twice for 25 s | **missed** |
+| 20 GB verified at half of SHA-256's speed | 56%: 777 MB/s in 512 MB. Cold, 626 MB/s, 87% of the disk's sequential speed | met |
+| Disk flat over 11 cycles | The last third used 1.002 times the middle one | met |
+| Disk at most 1.6 times the payload | 2.14 times the 20 s asked for. By the rule's margins about 26 s are kept, which gives about 1.65 | **missed** |
+
+Live traffic suffers most when the 2,000 subscribers connect. Pacing their reads, halving that pace, and no pace at all gave much the
+same p99 ([holding-overload-at-the-door.md](holding-overload-at-the-door.md) and [the-cost-of-a-delivery.md](the-cost-of-a-delivery.md)), so the next
+thing to try is taking handshakes and first reads off the threads that serve live clients. The disk figure at so short a retention is mostly
+margins and whole files. At 30 days those vanish, and what is left is the 1.35 bytes for each byte of sorted payload, or 1.62 unsorted.
+
 ## Two thousand subscribers return: partly met
 
 `catch-up.yaml` with `--share-verification` and all 18,200 clients, while one member tampers. Both runs had no violation and nothing undelivered.
