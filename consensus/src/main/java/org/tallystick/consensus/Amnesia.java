@@ -30,6 +30,7 @@ final class Amnesia {
     private boolean isPresent;
     private boolean wasFound;
     private int cursor;
+    private long endedByFlush;
 
     Amnesia(Context context, Partitions partitions, Peers peers, RecoveredState recovered) {
         this.context = context;
@@ -43,6 +44,11 @@ final class Amnesia {
 
     boolean remembersItsVotes() {
         return context.isDiskVouchedFor && !isPresent;
+    }
+
+    /** True until the end of the amnesia is on the disk. A restart before then forgets every partition again. */
+    boolean isRejoining() {
+        return isPresent || context.outbox.flushesDone() < endedByFlush;
     }
 
     /** An old disk looks healthy from inside. Only a peer can show, by this node's own signature, that there was more. */
@@ -123,6 +129,7 @@ final class Amnesia {
             isPresent = false;
             askedAt.clear();
             context.outbox.record(new JournalRecord.Amnesia(false));
+            endedByFlush = context.outbox.flushOfLatestRecord();
             context.effects.note("This node has rejoined every partition and votes again.");
         }
     }

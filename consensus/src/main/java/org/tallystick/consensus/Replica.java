@@ -331,7 +331,7 @@ public final class Replica {
         return new ReplicaStatus(
                 peers.standing(),
                 partitions.all().size(),
-                abstaining,
+                Math.max(abstaining, amnesia.isRejoining() ? 1 : 0),
                 changingView,
                 context.leaderChanges,
                 settlement.certifiedBatches(),

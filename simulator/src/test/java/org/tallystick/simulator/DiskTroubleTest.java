@@ -97,6 +97,26 @@ class DiskTroubleTest extends Story {
         assertHappened(Lie.SILENCE, Milestone.AMNESIA_FOUND);
     }
 
+    /** Found by random seeds. An operator takes this status as leave to wipe the next node. */
+    @Test
+    void aMemberThatSaysItHasRejoinedStillHasAfterAPowerCut() {
+        publishAndWait("first");
+        exchange.runFor(SECOND);
+        Machine wiped = member(EAST_BANK);
+        wiped.cutPower();
+        assertThat(wiped.drives().wipe()).isTrue();
+        wiped.drives().setSyncTime(SECOND / 5);
+        wiped.start();
+        exchange.runUntil(wiped::isVoting);
+        assertHappened(Milestone.AMNESIA_FOUND);
+
+        // Too few are left to let it rejoin once more, and they need its vote.
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+        wiped.start();
+
+        assertThat(publishAndWait("second").receipt().signers()).contains(EAST_BANK);
+    }
+
     @Test
     void aRottenRecordIsNotMistakenForATornTail() {
         publishAndWait("first");
