@@ -18,7 +18,7 @@ The sections after this one are the first measurements, from before that work.
 | Disk at most 1.6 times the payload | 2.14 times the 20 s asked for. By the rule's margins about 26 s are kept, which gives about 1.65 | **missed** |
 
 Live traffic suffers most when the 2,000 subscribers connect. Pacing their reads, halving that pace, and no pace at all gave much the
-same p99 ([holding-overload-at-the-door.md](holding-overload-at-the-door.md) and [the-cost-of-a-delivery.md](the-cost-of-a-delivery.md)), so the next
+same p99 ([the-cost-of-a-delivery.md](the-cost-of-a-delivery.md)), so the next
 thing to try is taking handshakes and first reads off the threads that serve live clients. The disk figure at so short a retention is mostly
 margins and whole files. At 30 days those vanish, and what is left is the 1.35 bytes for each byte of sorted payload, or 1.62 unsorted.
 
