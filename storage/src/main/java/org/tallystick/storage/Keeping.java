@@ -12,7 +12,7 @@ import org.tallystick.ledger.log.Limits;
  * @param tightPercent the same while the disk has no time to sort
  */
 public record Keeping(int batchBytes, long diskBytesPerSecond, int percent, int tightPercent) {
-    public static final int DEFAULT_DISK_MIB_PER_SECOND = 1000;
+    public static final int DEFAULT_DISK_MIB_PER_SECOND = 600;
     public static final Keeping DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
     public static final Keeping NEVER = new Keeping(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101, 101);
 
