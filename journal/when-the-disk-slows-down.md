@@ -1,0 +1,27 @@
+# When the disk slows down
+
+**Problem, still open.** `peak.yaml` at scale 0.2 runs at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. The figures are in
+[docs/performance.md](../docs/performance.md). Cores are half idle meanwhile.
+
+**What is known.**
+
+- The test machines' disks take 750 to 1,100 MB/s for the first 10 to 25 GB, and 300 to 500 after that. A plain script that writes
+  the same way slows down too ([a-cheaper-store.md](a-cheaper-store.md)).
+- Written once, a message of 1,019 bytes takes about 1,630 on each of seven nodes: 570 MB/s at 50,000 a second. Worked out from the
+  formats, about 1,320 are the batch, 220 its two quorums, 60 the replica's own votes, and the rest checkpoints. The payload alone would be 357 MB/s.
+- The first budget for the disk, 1,000 MiB/s, was its speed when fresh. So 35,000 a second was still sorted, wrote 740 MB/s, and had a p99
+  of 9.0 s. With 600 it is written once, and one run, on another machine, had 2.3 s.
+- In that run the slow disk alone gave a p99 of 140 to 350 ms for 14 s. The seconds came later, as **one member after another stood still**
+  for about 3 s and was deposed. So part of the stall is probably ours.
+
+**Wrong guesses.** That CPU was the limit: two thirds of it were cut, and the run then hit the disk. That short runs would do for
+exploring: most ended before the disk slowed, or were blamed on a neighbour.
+
+**What to try, in order.**
+
+1. Find what one node waits for. `Chore.keepUp` makes the appending thread do a checkpoint that is too far behind, which would stop its votes.
+   Holding publishers at the door would be better.
+2. Keep an overload from feeding itself. Clients whose slices wait 2 s send them again and change member, thousands at once, and
+   leaders are deposed for a slowness that is the disk's.
+3. Write less: publishers by number and not by their 85 bytes, and leaves by reference. That is about 15%.
+4. Measure with a disk for each member, as they will have in life.
