@@ -13,7 +13,7 @@
   of 9.0 s. With 600 it is written once, and one run, on another machine, had 2.3 s.
 - In that run the slow disk alone gave a p99 of 140 to 350 ms for 14 s. The seconds came later, as **one member after another stood still**
   for about 3 s and was deposed. So part of the stall is probably ours.
-- A wall-clock profile of the seven disk threads, over about 50 s of a `peak.yaml` run that stalled (8113c67, p99 29 s, no leader change): 35% in
+- A wall-clock profile of the seven disk threads, over about 50 s of a `peak.yaml` run that stalled (78c8734, p99 29 s, no leader change): 35% in
   the journal's sync, 21% in its write, 15% outside the store, and at least 3.5% in checkpoints that the appending thread had to do itself.
 
 **Wrong guesses.** That CPU was the limit: two thirds of it were cut, and the run then hit the disk. That short runs would do for
