@@ -29,6 +29,7 @@ final class Door {
     static final int GUEST_DIVISOR = 4;
 
     private static final long TICK_MICROS = 50_000;
+    private static final double EARNINGS_MEMORY_MICROS = 2_000_000;
 
     final Window ordinary;
     final Window bulk;
@@ -44,6 +45,10 @@ final class Door {
     /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */
     private final List<Intake> bulkQueue = new ArrayList<>();
 
+    /** What has lately been certified through the bulk window. */
+    private double earnedBytes;
+
+    private long resizedAtMicros;
     private boolean isTickSet;
 
     /** @param main null for the door of the node's own member, and otherwise that door */
@@ -89,12 +94,13 @@ final class Door {
 
     void onCertified(Window.Ticket ticket) {
         usualDelay.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
+        earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
         ticket.window.onCertified(ticket);
     }
 
     /** Call whenever room may have come free. */
     void admit() {
-        bulk.resize(blend(ordinaryFloorBytes, bulkFloorBytes), blend(ORDINARY_SLACK_MICROS, BULK_SLACK_MICROS));
+        resizeBulk();
         ordinary.advanceTo(shard.nowMicros);
         bulk.advanceTo(shard.nowMicros);
         for (int i = bulkQueue.size() - 1; i >= 0; i--) {
@@ -111,6 +117,15 @@ final class Door {
                 return;
             }
         }
+    }
+
+    /** The mix shows a flood only once some of it is certified. So the lenient floor is not given at once, but earned. */
+    private void resizeBulk() {
+        earnedBytes /= 1 + (shard.nowMicros - resizedAtMicros) / EARNINGS_MEMORY_MICROS;
+        resizedAtMicros = shard.nowMicros;
+        bulk.resize(
+                Math.min(blend(ordinaryFloorBytes, bulkFloorBytes), bulkFloorBytes + (long) earnedBytes),
+                blend(ORDINARY_SLACK_MICROS, BULK_SLACK_MICROS));
     }
 
     private long blend(long lenient, long strict) {

@@ -41,7 +41,7 @@ class AdmissionTest {
         runFor(SECONDS);
         var flood = new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
         runFor(SECONDS / 5);
-        assertThat(longestQueueMicros).as("before it is known for a flood").isLessThan(120 * MILLIS);
+        assertThat(longestQueueMicros).as("before it is known for a flood").isLessThan(70 * MILLIS);
         longestQueueMicros = 0;
         runFor(9 * SECONDS / 5);
 
