@@ -26,7 +26,6 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -42,7 +41,6 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -156,6 +154,10 @@ final class MemoryGroup {
         return hosts.get(member).inspector;
     }
 
+    private Inspector newInspector(int member) {
+        return new Inspector(new Seat(roster, 0, member), keys.get(member).agreement(), signatures, () -> now);
+    }
+
     SigningKey signingKeyOf(int member) {
         return keys.get(member).signing();
     }
@@ -200,7 +202,7 @@ final class MemoryGroup {
         return now - start;
     }
 
-    final class Host implements Effects {
+    final class Host extends TestHost {
         final Replica replica;
         final Map<Integer, List<CertifiedRange>> log = new HashMap<>();
         final List<Refusal> refusals = new ArrayList<>();
@@ -211,14 +213,13 @@ final class MemoryGroup {
         Predicate<PeerMessage> sends = _ -> true;
 
         private final int member;
-        private final Inspector inspector;
+
         private final Notary notary;
         private long wakeAt = Long.MAX_VALUE;
 
         Host(int member) {
+            super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
-            var seat = new Seat(roster, 0, member);
-            inspector = new Inspector(seat, keys.get(member).agreement(), signatures, () -> now);
             notary = new Notary(seat, keys.get(member).signing(), this::sync);
             replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
             later(0, () -> {});
@@ -276,19 +277,7 @@ final class MemoryGroup {
 
         void deliver(int to, PeerMessage message) {
             Host peer = hosts.get(to);
-            peer.later(TRIP_MICROS, () -> {
-                try {
-                    peer.replica.onPeerMessage(
-                            peer.inspector.inspect(member, ByteReader.decode(message.encode(), PeerMessage::read)));
-                } catch (InvalidProofException e) {
-                    throw new AssertionError("An honest message failed inspection", e);
-                }
-            });
-        }
-
-        @Override
-        public void broadcast(PeerMessage message) {
-            IntStream.range(0, hosts.size()).filter(to -> to != member).forEach(to -> send(to, message));
+            peer.later(TRIP_MICROS, () -> peer.replica.onPeerMessage(peer.receive(this, message)));
         }
 
         @Override
@@ -298,11 +287,6 @@ final class MemoryGroup {
                 envelopes.forEach(this::broadcast);
                 replica.onFlushed(envelopes);
             });
-        }
-
-        @Override
-        public void askParent(int member, long afterHeight) {
-            throw new AssertionError("group 0 has no parent");
         }
 
         @Override
@@ -334,14 +318,5 @@ final class MemoryGroup {
         public void refused(SliceHeader slice, Refusal reason) {
             refusals.add(reason);
         }
-
-        @Override
-        public void governanceCommitted(long height) {}
-
-        @Override
-        public void standingChanged(Standing standing) {}
-
-        @Override
-        public void note(String event) {}
     }
 }

@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
-import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
@@ -30,9 +30,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Refusal;
-import org.tallystick.ledger.wire.Standing;
 
 /**
  * Times what the replica's own thread does for a message at the peak's shape: 400 topics of 15 partitions and 38
@@ -119,18 +117,16 @@ final class ReplicaBenchmark {
         return () -> Math.abs(Arrays.binarySearch(sums, random.nextDouble() * sums[count - 1]) + 1);
     }
 
-    private final class Node implements Effects {
-        private final int member;
+    private final class Node extends TestHost {
+
         private final Replica replica;
-        private final Inspector inspector;
+
         private final Notary notary;
         private final List<Runnable> inputs = new ArrayList<>();
-        private final List<Runnable> outputs = new ArrayList<>();
+        private final ArrayDeque<Runnable> outputs = new ArrayDeque<>();
 
         Node(int member) {
-            this.member = member;
-            var seat = new Seat(group.roster, 0, member);
-            inspector = group.inspectorOf(member);
+            super(new Seat(group.roster, 0, member), group.inspectorOf(member));
             notary = new Notary(seat, group.signingKeyOf(member), _ -> {});
             replica = new Replica(seat, Tuning.DEFAULT, member + 1, RecoveredState.EMPTY, this);
         }
@@ -147,40 +143,25 @@ final class ReplicaBenchmark {
             replica.finishTurn();
             busyNanos += THREADS.getCurrentThreadCpuTime() - start;
             inputs.clear();
-            outputs.forEach(Runnable::run);
-            outputs.clear();
-        }
-
-        private void deliver(int to, PeerMessage message) {
-            Node peer = nodes.get(to);
-            try {
-                Inspected inspected =
-                        peer.inspector.inspect(member, ByteReader.decode(message.encode(), PeerMessage::read));
-                peer.inputs.add(() -> peer.replica.onPeerMessage(inspected));
-            } catch (InvalidProofException e) {
-                throw new AssertionError("An honest message failed inspection", e);
+            while (!outputs.isEmpty()) {
+                outputs.remove().run();
             }
-        }
-
-        private void deliverToAll(PeerMessage message) {
-            IntStream.range(0, 7).filter(to -> to != member).forEach(to -> deliver(to, message));
         }
 
         @Override
         public void send(int to, PeerMessage message) {
-            outputs.add(() -> deliver(to, message));
-        }
-
-        @Override
-        public void broadcast(PeerMessage message) {
-            outputs.add(() -> deliverToAll(message));
+            outputs.add(() -> {
+                Node peer = nodes.get(to);
+                Inspected inspected = peer.receive(this, message);
+                peer.inputs.add(() -> peer.replica.onPeerMessage(inspected));
+            });
         }
 
         @Override
         public void flush(Flush flush) {
             outputs.add(() -> {
                 List<Envelope> envelopes = notary.seal(flush);
-                envelopes.forEach(this::deliverToAll);
+                envelopes.forEach(this::broadcast);
                 inputs.add(() -> replica.onFlushed(envelopes));
             });
         }
@@ -196,23 +177,9 @@ final class ReplicaBenchmark {
         }
 
         @Override
-        public void askParent(int member, long afterHeight) {
-            throw new AssertionError("group 0 has no parent");
-        }
-
-        @Override
         public void serveHistory(int to, HistoryQuery query) {}
 
         @Override
         public void passed(SliceHeader slice) {}
-
-        @Override
-        public void governanceCommitted(long height) {}
-
-        @Override
-        public void standingChanged(Standing standing) {}
-
-        @Override
-        public void note(String event) {}
     }
 }

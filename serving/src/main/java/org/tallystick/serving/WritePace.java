@@ -1,6 +1,7 @@
 package org.tallystick.serving;
 
 import java.util.ArrayDeque;
+import org.tallystick.consensus.Pacer;
 
 /**
  * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. While a
@@ -23,8 +24,7 @@ final class WritePace {
     private final UsualDelay delay;
     private final ArrayDeque<Session> waiting = new ArrayDeque<>();
     private final Runnable tick = this::onTick;
-    private long unspentMicros = BURST_WRITES * MICROS_PER_WRITE;
-    private long earnedUntilMicros;
+    private final Pacer budget = new Pacer(() -> MICROS_PER_WRITE, BURST_WRITES);
     private boolean isTickSet;
 
     WritePace(Shard shard, UsualDelay delay) {
@@ -46,15 +46,14 @@ final class WritePace {
             return;
         }
         long now = shard.nowMicros;
-        unspentMicros = Math.min(unspentMicros + now - earnedUntilMicros, BURST_WRITES * MICROS_PER_WRITE);
-        earnedUntilMicros = now;
+
         long holdMicros = Math.min(MIN_HOLD_MICROS + delay.excessMicros(now) / 3, MAX_HOLD_MICROS);
         for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
-            if (unspentMicros < MICROS_PER_WRITE && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
+            if (!budget.trySpend(now) && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
                 setTick();
                 return;
             }
-            unspentMicros = Math.max(0, unspentMicros - MICROS_PER_WRITE);
+
             next.awaitsWrite = false;
             next.sendGathered();
         }

@@ -108,8 +108,7 @@ final class Cast {
                 .mapToObj(member -> new SignedVote(
                         LeafSet.ALL, envelope(member, attestation).endorsementOf(0)))
                 .toList();
-        return new CertifiedRange(
-                batches, new QuorumProof(Phase.ATTEST, bundle.leaves().getFirst(), bundle.pathOf(0), votes));
+        return new CertifiedRange(batches, new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes));
     }
 
     /** The true state of a partition whose only batch is trimmed. */

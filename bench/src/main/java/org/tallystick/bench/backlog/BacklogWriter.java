@@ -172,7 +172,7 @@ final class BacklogWriter {
                     .map(envelope -> new SignedVote(LeafSet.ALL, envelope.endorsementOf(statement)))
                     .toList();
             var all = new BitSet();
-            all.set(0, bundles.get(i).leaves().size());
+            all.set(0, bundles.get(i).size());
             records.add(
                     new JournalRecord.Proven(new Quorum(Phase.ATTEST, bundles.get(i), signed, signers.size()), all));
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import org.tallystick.consensus.Pacer;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.KnownApps.App;
 import org.tallystick.consensus.message.Doubt;
@@ -45,8 +46,9 @@ final class Publishers {
     private final KnownApps apps;
     private final LongSupplier clockMicros;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
-    private final Budgets untaggedByIssuer;
-    private final Budgets lateChecksByIssuer;
+    // One for each member, so that none can use up another's.
+    private final Pacer[] untaggedByIssuer;
+    private final Pacer[] lateChecksByIssuer;
     private final AtomicLongArray suspectedUntil;
     private final LongAdder signatureChecks = new LongAdder();
 
@@ -54,8 +56,8 @@ final class Publishers {
         this.seat = seat;
         this.apps = apps;
         this.clockMicros = clockMicros;
-        untaggedByIssuer = new Budgets(seat.size(), UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND, clockMicros);
-        lateChecksByIssuer = new Budgets(seat.size(), LATE_CHECKS_PER_SECOND, LATE_CHECKS_PER_SECOND / 2, clockMicros);
+        untaggedByIssuer = Pacer.several(seat.size(), 1_000_000 / UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND);
+        lateChecksByIssuer = Pacer.several(seat.size(), 1_000_000 / LATE_CHECKS_PER_SECOND, LATE_CHECKS_PER_SECOND / 2);
         suspectedUntil = new AtomicLongArray(seat.size());
         for (int member = 0; member < seat.size(); member++) {
             suspectedUntil.set(member, UNSUSPECTED);
@@ -78,7 +80,7 @@ final class Publishers {
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
             return new Authentic(this, submission, false);
         }
-        if (!isTagged && !untaggedByIssuer.tryTake(app.issuer)) {
+        if (!isTagged && !trySpend(untaggedByIssuer[app.issuer])) {
             return Verdict.Declined.UNCHECKED;
         }
         if (!isSigned(app, slice.header(), slice.authorship())) {
@@ -182,11 +184,15 @@ final class Publishers {
     /** For a slice that was taken on its tag. */
     boolean tryCheckSignature(Submission submission) {
         SliceHeader header = submission.header();
-        if (!lateChecksByIssuer.tryTake(header.publisher().app().member())) {
+        if (!trySpend(lateChecksByIssuer[header.publisher().app().member()])) {
             return false;
         }
         App app = apps.find(header.publisher(), submission.admission());
         return app != null && isSigned(app, header, submission.slice().authorship());
+    }
+
+    private synchronized boolean trySpend(Pacer budget) {
+        return budget.trySpend(clockMicros.getAsLong());
     }
 
     boolean suspects(int member) {

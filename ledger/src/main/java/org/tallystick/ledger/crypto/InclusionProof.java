@@ -41,7 +41,7 @@ public record InclusionProof(long index, long size, List<Digest> siblings) imple
         }
         Digest left = rootOf(level - 1, 2 * index, size, subtrees);
         return (2 * index + 1) << (level - 1) < size
-                ? MerkleTree.nodeHash(left, rootOf(level - 1, 2 * index + 1, size, subtrees))
+                ? MerkleTree.rootOf(List.of(left, rootOf(level - 1, 2 * index + 1, size, subtrees)))
                 : left;
     }
 

@@ -58,10 +58,6 @@ public final class MerkleTree {
         return Sha256.hash(Sha256.Domain.TREE_LEAF, leaf);
     }
 
-    static Digest nodeHash(Digest left, Digest right) {
-        return Sha256.hash(Sha256.Domain.TREE_NODE, out -> out.put(left).put(right));
-    }
-
     /** The path in a tree of one leaf. */
     public static MerklePath lonePath() {
         return MerklePath.ALONE;

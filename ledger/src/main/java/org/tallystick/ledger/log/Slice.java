@@ -39,13 +39,7 @@ public final class Slice implements Encodable {
         this.records = records;
         sizeBytes = lead.length + records.sizeBytes();
         int split = authorshipAt();
-        // The same bytes as in digestOf.
-        digest = Sha256.hash(
-                Sha256.Domain.SLICE,
-                out -> out.raw(lead, 0, split)
-                        .u16(header.count())
-                        .put(header.recordsRoot())
-                        .raw(lead, split, lead.length - split));
+        digest = digestOf(header, out -> out.raw(lead, split, lead.length - split));
     }
 
     private static byte[] leadOf(SliceHeader header, Authorship authorship) {
@@ -61,7 +55,8 @@ public final class Slice implements Encodable {
                 .array();
     }
 
-    public static Digest digestOf(SliceHeader header, Authorship authorship) {
+    /** @param authorship an {@link Authorship}, or its bytes */
+    public static Digest digestOf(SliceHeader header, Encodable authorship) {
         return Sha256.hash(Sha256.Domain.SLICE, out -> out.put(header).put(authorship));
     }
 

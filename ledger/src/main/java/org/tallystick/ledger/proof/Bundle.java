@@ -1,6 +1,5 @@
 package org.tallystick.ledger.proof;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
@@ -43,21 +42,6 @@ public final class Bundle implements Encodable {
 
     public Leaf leaf(int index) {
         return Leaf.read(new ByteReader(leaves, index * Leaf.BYTES, Leaf.BYTES));
-    }
-
-    /** Each is decoded when it is asked for. */
-    public List<Leaf> leaves() {
-        return new AbstractList<>() {
-            @Override
-            public Leaf get(int index) {
-                return leaf(index);
-            }
-
-            @Override
-            public int size() {
-                return id.leafCount();
-            }
-        };
     }
 
     public MerklePath pathOf(int index) {

@@ -44,7 +44,8 @@ class MerkleTreeTest {
             return leaves.get(0);
         }
         int split = Integer.highestOneBit(leaves.size() - 1);
-        return MerkleTree.nodeHash(
-                recursiveRoot(leaves.subList(0, split)), recursiveRoot(leaves.subList(split, leaves.size())));
+        Digest left = recursiveRoot(leaves.subList(0, split));
+        Digest right = recursiveRoot(leaves.subList(split, leaves.size()));
+        return Sha256.hash(Sha256.Domain.TREE_NODE, out -> out.put(left).put(right));
     }
 }

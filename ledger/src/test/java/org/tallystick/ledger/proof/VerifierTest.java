@@ -230,7 +230,7 @@ class VerifierTest {
                     nodes.get(signer).signing().sign(Endorsement.message(signedFor, 0, signer, 2, envelope.root()));
             votes.add(new SignedVote(leaves, new Endorsement(signer, envelope.path(1), signature)));
         }
-        return new QuorumProof(phase, bundle.leaves().get(1), bundle.pathOf(1), votes);
+        return new QuorumProof(phase, bundle.leaf(1), bundle.pathOf(1), votes);
     }
 
     private Batch batchAfter(ChainHead parent, String text) {

@@ -79,8 +79,7 @@ final class SyncedState {
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
                 indexes.stream()
-                        .forEach(i ->
-                                prove(quorum.phase(), quorum.bundle().leaves().get(i)));
+                        .forEach(i -> prove(quorum.phase(), quorum.bundle().leaf(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), proof.leaf());
             case JournalRecord.View view -> partition(view.partition()).view = view.view();
             case JournalRecord.Counter(long value) -> counter = value;

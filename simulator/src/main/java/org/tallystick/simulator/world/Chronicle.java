@@ -164,10 +164,10 @@ public final class Chronicle {
 
     /** The leaves that a vote supports. Empty if its bundle was never sent. */
     public List<Leaf> leavesOf(Statement.Vote vote) {
-        List<Leaf> leaves = bundle(vote.bundle()).map(Bundle::leaves).orElse(List.of());
-        return IntStream.range(0, leaves.size())
-                .filter(vote.leaves()::contains)
-                .mapToObj(leaves::get)
+        return bundle(vote.bundle()).stream()
+                .flatMap(bundle -> IntStream.range(0, bundle.size())
+                        .filter(vote.leaves()::contains)
+                        .mapToObj(bundle::leaf))
                 .toList();
     }
 }

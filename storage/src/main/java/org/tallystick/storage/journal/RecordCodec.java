@@ -123,8 +123,7 @@ public final class RecordCodec {
     private static JournalRecord readProven(ByteReader in) {
         Quorum quorum = Quorum.read(in);
         BitSet indexes = BitSet.valueOf(in.bytes(Limits.MAX_BUNDLE_LEAVES / Byte.SIZE));
-        MalformedException.require(
-                indexes.length() <= quorum.bundle().leaves().size(), "a proven leaf is outside its bundle");
+        MalformedException.require(indexes.length() <= quorum.bundle().size(), "a proven leaf is outside its bundle");
         return new JournalRecord.Proven(quorum, indexes);
     }
 }

@@ -112,9 +112,8 @@ final class JournalState {
     }
 
     private void prove(Quorum quorum, BitSet indexes, Extent record) {
-        List<Leaf> leaves = quorum.bundle().leaves();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            prove(quorum.phase(), leaves.get(index), new LockProof(quorum, index), record);
+            prove(quorum.phase(), quorum.bundle().leaf(index), new LockProof(quorum, index), record);
         }
     }
 

@@ -53,7 +53,7 @@ final class RecordReader {
             }
             if (record instanceof JournalRecord.Proven(Quorum quorum, BitSet indexes)) {
                 for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
-                    if (quorum.bundle().leaves().get(i).batchHash().equals(hash)) {
+                    if (quorum.bundle().leaf(i).batchHash().equals(hash)) {
                         return quorum.proofOf(i);
                     }
                 }

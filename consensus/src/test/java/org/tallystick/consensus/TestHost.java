@@ -1,0 +1,52 @@
+package org.tallystick.consensus;
+
+import java.util.stream.IntStream;
+import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+
+/** What surrounds a replica of group 0 in memory, however it is driven. */
+abstract class TestHost implements Effects {
+    final Seat seat;
+    final Inspector inspector;
+
+    TestHost(Seat seat, Inspector inspector) {
+        this.seat = seat;
+        this.inspector = inspector;
+    }
+
+    /** Takes an honest peer's message through its byte form and the inspector. */
+    Inspected receive(TestHost from, PeerMessage message) {
+        try {
+            return inspector.inspect(from.seat.member(), ByteReader.decode(message.encode(), PeerMessage::read));
+        } catch (InvalidProofException e) {
+            throw new AssertionError("An honest message failed inspection", e);
+        }
+    }
+
+    IntStream peers() {
+        return IntStream.range(0, seat.size()).filter(member -> member != seat.member());
+    }
+
+    @Override
+    public void broadcast(PeerMessage message) {
+        peers().forEach(to -> send(to, message));
+    }
+
+    @Override
+    public void askParent(int member, long afterHeight) {
+        throw new AssertionError("group 0 has no parent");
+    }
+
+    @Override
+    public void governanceCommitted(long height) {}
+
+    @Override
+    public void standingChanged(Standing standing) {}
+
+    @Override
+    public void note(String event) {}
+}
