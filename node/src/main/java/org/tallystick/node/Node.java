@@ -166,7 +166,8 @@ public final class Node implements AutoCloseable {
         gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
-        listen("clients", config.clientListen(), address -> clients.listen(address, self));
+        Transport handshakes = own(Transport.prompt("handshakes", threads.clients()), Transport::close);
+        listen("clients", config.clientListen(), address -> clients.listen(handshakes, address, self));
         outbound.start();
         scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);

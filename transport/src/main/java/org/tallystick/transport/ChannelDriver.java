@@ -163,7 +163,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             connection.channel.config().setAutoRead(false);
             resumeSoon();
         }
+        Workbench.current().heldBackBytes += rest.remaining();
         unread.add(ByteBuffer.allocate(rest.remaining()).put(rest).flip());
+    }
+
+    private static void release(ByteBuffer heldBack) {
+        Workbench.current().heldBackBytes -= heldBack.capacity();
     }
 
     private void resumeSoon() {
@@ -180,7 +185,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             return;
         }
         while (!waiting.isEmpty() && deliver(waiting.element())) {
-            waiting.remove();
+            release(waiting.remove());
         }
         if (waiting.isEmpty()) {
             unread = null;
@@ -289,7 +294,10 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     private void onClosed() {
         cancelDeadline();
-        unread = null;
+        if (unread != null) {
+            unread.forEach(ChannelDriver::release);
+            unread = null;
+        }
         writer.abandon();
         opening.onClosed();
         ReferenceCountUtil.release(engine);

@@ -20,6 +20,11 @@ final class Workbench {
     /** More than the longest TLS record. */
     static final int RECORD_BYTES = 18 * Limits.KIB;
 
+    /** What a paused connection had read must be kept. Once a thread keeps this much, it reads in small pieces. */
+    static final int ROOMY_HELD_BACK_BYTES = 8 * Limits.MIB;
+
+    static final int SMALL_READ_BYTES = 4 * Limits.KIB;
+
     /** Short turns, so that one busy connection cannot hold up the others on its loop. */
     private static final int READS_PER_TURN = 8;
 
@@ -37,7 +42,10 @@ final class Workbench {
             return new MaxMessageHandle() {
                 @Override
                 public ByteBuf allocate(ByteBufAllocator unused) {
-                    return current().readTarget.setIndex(RECORD_BYTES, RECORD_BYTES);
+                    Workbench bench = current();
+                    ByteBuf target =
+                            bench.heldBackBytes < ROOMY_HELD_BACK_BYTES ? bench.readTarget : bench.smallReadTarget;
+                    return target.setIndex(RECORD_BYTES, RECORD_BYTES);
                 }
 
                 @Override
@@ -53,9 +61,17 @@ final class Workbench {
     final ByteBuffer plainIn = ByteBuffer.allocate(RECORD_BYTES + CHUNK_BYTES);
     final ByteBuffer recordOut = ByteBuffer.allocateDirect(16 * Limits.KIB);
     final ByteBuffer sealedOut = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
-    private final ByteBuf readTarget = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(sealedIn.duplicate()));
+    /** What this thread's paused connections hold together. */
+    long heldBackBytes;
+
+    private final ByteBuf readTarget = readTarget(CHUNK_BYTES);
+    private final ByteBuf smallReadTarget = readTarget(SMALL_READ_BYTES);
 
     private Workbench() {}
+
+    private ByteBuf readTarget(int bytes) {
+        return Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(sealedIn.slice(0, RECORD_BYTES + bytes)));
+    }
 
     static Workbench current() {
         return OF_THREAD.get();

@@ -132,6 +132,42 @@ class ConnectionTest {
     }
 
     @Test
+    void manyPausedConnectionsHoldLittleEachAndLoseNothing() throws Exception {
+        int count = 160;
+        var roomy = new Server(transport, exchange.node(0), LIMITS, count);
+        var receivers = new ArrayList<End>();
+        for (int i = 0; i < count; i++) {
+            Connection sender = connect(roomy.address(), LIMITS).connection();
+            receivers.add(next(roomy.accepted));
+            receivers.get(i).connection().setReading(false);
+            // With the receiving loop held, all of it has arrived before the first read.
+            CompletableFuture.runAsync(
+                            () -> CompletableFuture.runAsync(
+                                            () -> {
+                                                sender.send(Frame.wrapping(new byte[Workbench.CHUNK_BYTES]));
+                                                sender.loop().sendQueue.flush();
+                                            },
+                                            sender.loop())
+                                    .join(),
+                            roomy.home)
+                    .join();
+        }
+
+        assertThat(heldBackBytes(roomy.home))
+                .isBetween(1L, Workbench.ROOMY_HELD_BACK_BYTES + 2L * Workbench.CHUNK_BYTES);
+        for (End receiver : receivers) {
+            receiver.connection().setReading(true);
+            assertThat(next(receiver.frames)).hasSize(Workbench.CHUNK_BYTES);
+        }
+        assertThat(heldBackBytes(roomy.home)).isZero();
+    }
+
+    private static long heldBackBytes(Loop loop) {
+        return CompletableFuture.supplyAsync(() -> Workbench.current().heldBackBytes, loop)
+                .join();
+    }
+
+    @Test
     void aFloodOfCostlyFramesLetsAnotherConnectionOnItsLoopThrough() throws Exception {
         var slow = new Server(transport, exchange.node(0), LIMITS, 2) {
             @Override

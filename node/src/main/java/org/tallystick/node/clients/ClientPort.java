@@ -61,8 +61,14 @@ public final class ClientPort implements Acceptor {
                 .toList();
     }
 
-    public Listener listen(InetSocketAddress address, Identity self) throws IOException {
-        return transport.listen(address, self, LIMITS, maxClients, this);
+    /** @param handshakes threads that serve nobody, so that a crowd of newcomers does not hold up those who are here */
+    public Listener listen(Transport handshakes, InetSocketAddress address, Identity self) throws IOException {
+        return handshakes.listen(address, self, LIMITS, maxClients, this);
+    }
+
+    @Override
+    public Loop loopFor(Peer peer, int lane, Loop present) {
+        return transport.nextLoop();
     }
 
     @Override
