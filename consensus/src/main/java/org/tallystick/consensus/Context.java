@@ -28,6 +28,9 @@ final class Context {
 
     DiskSpace diskSpace = DiskSpace.ENOUGH;
 
+    /** True while the store's background work is too far behind for it to take more batches. */
+    boolean isStoreFull;
+
     /** When this node last became current. No delay from before then is held against anyone. */
     long currentSince = NEVER;
 
@@ -54,7 +57,7 @@ final class Context {
 
     /** False while the disk is too slow or too full. The replica catches up later. */
     boolean canStoreBatches() {
-        return !outbox.isBacklogged() && diskSpace != DiskSpace.EXHAUSTED;
+        return !outbox.isBacklogged() && diskSpace != DiskSpace.EXHAUSTED && !isStoreFull;
     }
 
     /**
@@ -63,7 +66,8 @@ final class Context {
      */
     boolean canTakeProposals() {
         return outbox.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE
-                && diskSpace != DiskSpace.EXHAUSTED;
+                && diskSpace != DiskSpace.EXHAUSTED
+                && !isStoreFull;
     }
 
     int self() {

@@ -99,7 +99,7 @@ final class Deadlines {
             if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
                 continue;
             }
-            if (context.diskSpace != DiskSpace.ENOUGH) {
+            if (context.diskSpace != DiskSpace.ENOUGH || context.isStoreFull) {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {

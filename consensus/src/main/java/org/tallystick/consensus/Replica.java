@@ -105,6 +105,11 @@ public final class Replica {
         context.wallMillis = wallMillis;
     }
 
+    /** While it is, the replica proposes and takes no batches, but goes on voting for those that it has. */
+    public void setStoreFull(boolean isFull) {
+        context.isStoreFull = isFull;
+    }
+
     public void setDiskSpace(DiskSpace space) {
         if (space != context.diskSpace) {
             context.diskSpace = space;

@@ -156,7 +156,7 @@ public final class Node implements AutoCloseable {
                 scrubber::onReply,
                 wiring::fromPeers,
                 statistics);
-        var support = new ServingSupport(replicaThread, readers, statistics);
+        var support = new ServingSupport(replicaThread, readers, store::pressure, statistics);
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
@@ -170,7 +170,10 @@ public final class Node implements AutoCloseable {
         listen("clients", config.clientListen(), address -> clients.listen(handshakes, address, self));
         outbound.start();
         scrubber.start();
-        own(replicaThread, ReplicaThread::close).start(replica, serving::finishTurn);
+        own(replicaThread, ReplicaThread::close).start(replica, () -> {
+            serving.finishTurn();
+            replica.setStoreFull(store.isFull());
+        });
         LOG.info(
                 "The node of {} in exchange {} listens for peers on {} and for clients on {}, with {}.",
                 seat.roster().memberName(seat.member()),

@@ -59,8 +59,8 @@ final class Door {
         int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
         ordinaryFloorBytes = shard.doorSizes.ordinaryFloorBytes() / parts;
         bulkFloorBytes = shard.doorSizes.bulkFloorBytes() / parts;
-        ordinary = new Window(ordinaryFloorBytes, ORDINARY_SLACK_MICROS, usualDelay);
-        bulk = new Window(bulkFloorBytes, BULK_SLACK_MICROS, usualDelay);
+        ordinary = new Window(ordinaryFloorBytes, ORDINARY_SLACK_MICROS, usualDelay, shard.host);
+        bulk = new Window(bulkFloorBytes, BULK_SLACK_MICROS, usualDelay, shard.host);
         maxWaitingBytes = MAX_WAITING_BYTES_PER_NODE / parts;
     }
 

@@ -11,6 +11,11 @@ public interface ServingHost {
     /** Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again. */
     boolean submit(Authentic slice);
 
+    /** From 0 while the store keeps up, to 1 when no more slices should be let in. */
+    default double storePressure() {
+        return 0;
+    }
+
     /** Asked only while serving is set up. */
     default DoorSizes doorSizes() {
         return DoorSizes.DEFAULT;

@@ -36,6 +36,7 @@ final class Window {
     private static final long MIN_MEMORY_MICROS = 250_000;
 
     private final UsualDelay usualDelay;
+    private final ServingHost host;
     private final ArrayDeque<Ticket> oldestFirst = new ArrayDeque<>();
     private long floorBytes;
     private long slackMicros;
@@ -44,7 +45,8 @@ final class Window {
     private long ratedAtMicros;
     private long newestCertifiedMicros = Long.MIN_VALUE;
 
-    Window(long floorBytes, long slackMicros, UsualDelay usualDelay) {
+    Window(long floorBytes, long slackMicros, UsualDelay usualDelay, ServingHost host) {
+        this.host = host;
         this.floorBytes = floorBytes;
         this.slackMicros = slackMicros;
         this.usualDelay = usualDelay;
@@ -55,9 +57,9 @@ final class Window {
         slackMicros = newSlackMicros;
     }
 
-    /** The slice that is let in next may overfill it. */
+    /** The slice that is let in next may overfill it. It narrows, and at last closes, while the store is behind. */
     boolean hasRoom() {
-        return usedBytes < floorBytes + bytesPerMicro * targetMicros();
+        return usedBytes < (floorBytes + bytesPerMicro * targetMicros()) * (1 - host.storePressure());
     }
 
     Ticket issue(Intake intake, SliceHeader header, int costBytes, long nowMicros) {

@@ -88,6 +88,20 @@ class AdmissionTest {
     }
 
     @Test
+    void publishersWaitAtTheDoorWhileTheStoreIsBehind() {
+        var sender = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        node.storePressure = 1;
+        runFor(SECONDS);
+        assertThat(sender.unanswered()).isGreaterThan(90);
+
+        node.storePressure = 0;
+        runFor(SECONDS / 2);
+        assertThat(sender.unanswered()).isLessThan(8);
+        assertThat(sender.client.refusals()).isEmpty();
+    }
+
+    @Test
     void distanceAloneHoldsNothingBack() {
         distanceMicros = 150 * MILLIS;
         var far = new Sender(node.bank, BULK_BYTES, 12 * MILLIS, HEALTHY);

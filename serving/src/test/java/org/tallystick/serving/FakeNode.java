@@ -79,6 +79,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     Serving serving;
     boolean isReplicaFull;
+    double storePressure;
     /** Batches are certified elsewhere, and this replica will jump over them. */
     boolean isSkipping;
 
@@ -278,6 +279,11 @@ final class FakeNode implements ServingHost, ShardThread {
     void syncAndRun() {
         sync();
         run();
+    }
+
+    @Override
+    public double storePressure() {
+        return storePressure;
     }
 
     @Override

@@ -6,62 +6,69 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** Work that falls due as some count of bytes grows. The executor should do it; past a limit, the appending thread does. */
-final class Chore {
+/** Work for the executor, which falls due as some count grows. It has at most one task waiting or running. */
+final class Chore implements Runnable {
+    private final String name;
     private final Work work;
-    private final LongSupplier totalBytes;
+    private final LongSupplier total;
     private final Executor executor;
     private final Failure failure;
-    private final AtomicLong doneBytes = new AtomicLong();
+    private final AtomicLong done = new AtomicLong();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-    /** It covers all that was counted before it started, and may be called from two threads at once. */
+    /** It covers all that was counted before it started. */
     interface Work {
         void run() throws IOException;
     }
 
-    Chore(Work work, LongSupplier totalBytes, Executor executor, Failure failure) {
+    Chore(String name, Work work, LongSupplier total, Executor executor, Failure failure) {
+        this.name = name;
         this.work = work;
-        this.totalBytes = totalBytes;
+        this.total = total;
         this.executor = executor;
         this.failure = failure;
     }
 
-    void keepUp(long dueBytes, long limitBytes) {
-        if (behindBytes() >= limitBytes) {
-            run();
-        } else if (behindBytes() >= dueBytes) {
+    void scheduleIfBehindBy(long due) {
+        if (behind() >= due) {
             schedule();
         }
     }
 
     void schedule() {
         if (isScheduled.compareAndSet(false, true)) {
-            executor.execute(() -> {
-                run();
-                isScheduled.set(false);
-            });
+            executor.execute(this);
         }
     }
 
-    void onDone(long coveredBytes) {
-        doneBytes.accumulateAndGet(coveredBytes, Math::max);
+    void onDone(long covered) {
+        done.accumulateAndGet(covered, Math::max);
     }
 
-    long behindBytes() {
-        return totalBytes.getAsLong() - doneBytes.get();
+    /** It includes what a run that is under way will cover. */
+    long behind() {
+        // In this order, or it could come out negative.
+        long covered = done.get();
+        return total.getAsLong() - covered;
     }
 
-    private void run() {
+    @Override
+    public void run() {
         if (failure.hasHappened()) {
             return;
         }
         try {
-            long covered = totalBytes.getAsLong();
+            long covered = total.getAsLong();
             work.run();
             onDone(covered);
         } catch (IOException | RuntimeException e) {
             failure.record(e);
         }
+        isScheduled.set(false);
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 }

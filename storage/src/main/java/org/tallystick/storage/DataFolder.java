@@ -52,8 +52,8 @@ public final class DataFolder {
     /** One thread for each chore, which has at most one task waiting. They end when idle, so nothing need stop them. */
     private static Executor backgroundThreads() {
         var threads = new ThreadPoolExecutor(
-                5,
-                5,
+                Housekeeping.CHORES,
+                Housekeeping.CHORES,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),

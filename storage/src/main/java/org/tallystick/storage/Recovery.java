@@ -73,7 +73,7 @@ final class Recovery {
         var writer = new JournalWriter(disk, spares, stamp, options, last);
         Archive archive = Archive.open(disk, spares, index, options.historyFileBytes(), options.keeping(), notes);
         if (repair.isLossMarked()) {
-            memory.add(writer.append(List.of(new JournalRecord.Amnesia(true)), FrameHeader.NONE));
+            memory.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
             memory.checkpoint(archive, stateFiles);
             repair.unmarkLoss();

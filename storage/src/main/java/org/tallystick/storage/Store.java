@@ -5,10 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
@@ -21,15 +20,12 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
-import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
-import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.history.Blocks;
 import org.tallystick.storage.history.Proofs;
 import org.tallystick.storage.history.Ranges;
@@ -44,45 +40,26 @@ import org.tallystick.storage.state.Memory;
 /**
  * A node's journal and history. One thread appends; any number read. A read sees every append that has returned.
  *
- * <p>Moving the journal into the archive, and freeing space, go to the executor. It may run them at once, late or never:
- * when they fall too far behind, the appending thread does them itself. A host only has to call {@link #diskSpace} and
- * {@link #scrub} now and then, and to answer {@link #damage} with {@link #repair}.
+ * <p>All but the append's own write and sync goes to the executor, which may run it at once or late. A host has to slow its
+ * publishers down by {@link #pressure}, to append no batches while {@link #isFull}, to call {@link #diskSpace} and {@link
+ * #scrub} now and then, and to answer {@link #damage} with {@link #repair}.
  */
 public final class Store implements Journal, History, AutoCloseable {
-    /** Up to here {@link #afterSync} may apply the frames. Beyond it that would hold up the next sync. */
-    private static final int APPLYING_DUE_BYTES = Limits.MIB;
-
-    private static final int APPLYING_LIMIT_BYTES = 32 * Limits.MIB;
-
-    /** They join a checkpoint only when it is slow, as it disturbs the journal's syncs less at a gentler pace. */
-    private static final int CHECKPOINT_HELPERS = 2;
-
-    /** Expired files are kept for reuse only if the next checkpoint is to be expected this soon. */
-    private static final int SPARES_WAIT_SECONDS = 8;
-
     private final Disk disk;
     private final KeyValueStore index;
     private final StoreOptions options;
     private final Consumer<String> notes;
     private final JournalWriter writer;
     private final Memory memory;
-    private final Archive archive;
-    private final Spares spares;
     private final Ranges ranges;
     private final Searches searches;
     private final Proofs proofs;
     private final Scrub scrub;
     private final Repairs repairs;
-    private final Chore.Work checkpoint;
-    private final Chore applying;
-    private final Chore checkpointing;
-    private final List<Chore> helpers;
-    private final Chore reclaiming;
-    private final AtomicLong journalBytes;
-    private final AtomicLong journalBytesAtLastCall;
+    private final Housekeeping housekeeping;
     private final Failure failure;
     private @Nullable RecoveredState recovered;
-    private volatile boolean isClosed;
+    private boolean isClosed;
 
     private Store(
             Disk disk,
@@ -99,26 +76,14 @@ public final class Store implements Journal, History, AutoCloseable {
         failure = new Failure(disk.describe(""));
         writer = outcome.writer();
         memory = outcome.memory();
-        archive = outcome.archive();
-        spares = outcome.spares();
         recovered = memory.recovered();
-        var blocks = new Blocks(memory, archive);
+        var blocks = new Blocks(memory, outcome.archive());
         ranges = new Ranges(blocks);
         searches = new Searches(blocks);
         proofs = new Proofs(blocks);
         scrub = new Scrub(blocks);
         repairs = new Repairs(blocks);
-        // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
-        long headStart = (long) options.checkpointBytes() * seat.member() / seat.size();
-        journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStart));
-        journalBytesAtLastCall = new AtomicLong(journalBytes.get());
-        checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
-        applying = new Chore(memory::catchUp, journalBytes::get, background, failure);
-        checkpointing = new Chore(checkpoint, journalBytes::get, background, failure);
-        helpers = Stream.generate(() -> new Chore(archive::help, journalBytes::get, background, failure))
-                .limit(CHECKPOINT_HELPERS)
-                .toList();
-        reclaiming = new Chore(this::reclaim, memory::trimmedBytes, background, failure);
+        housekeeping = new Housekeeping(disk, seat, outcome, options, background, failure);
     }
 
     /**
@@ -160,28 +125,39 @@ public final class Store implements Journal, History, AutoCloseable {
         if (records.isEmpty()) {
             return;
         }
-        Frame frame = failure.guard(() -> writer.append(records, memory.lastSavedFrame()));
+        Frame frame = failure.guard(() -> writer.append(records));
         memory.add(frame);
-        journalBytes.addAndGet(frame.header().frameBytes());
-        applying.keepUp(APPLYING_DUE_BYTES, APPLYING_LIMIT_BYTES);
-        // A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer.
-        long dueBytes = options.checkpointBytes() * (archive.isDiskTight() ? 3L : 2L) / 2;
-        checkpointing.keepUp(dueBytes, 2L * options.checkpointBytes());
-        if (checkpointing.behindBytes() >= dueBytes + options.checkpointBytes() / 4) {
-            helpers.forEach(helper -> helper.keepUp(options.checkpointBytes() / 16, Long.MAX_VALUE));
-        }
-        reclaiming.keepUp(options.checkpointBytes() / 8, 16L * options.checkpointBytes());
+        housekeeping.onAppended(frame.header().frameBytes());
         failure.throwIfAny();
     }
 
     @Override
     public void afterSync() {
-        long covered = journalBytes.get();
-        if (applying.behindBytes() < APPLYING_DUE_BYTES && memory.catchUpIfQuick()) {
-            applying.onDone(covered);
-        } else {
-            applying.schedule();
+        housekeeping.afterSync();
+    }
+
+    /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */
+    public double pressure() {
+        return housekeeping.pressure();
+    }
+
+    /** True while the backlog is at its limit. Votes may still be appended, but no batches. It never blocks. */
+    public boolean isFull() {
+        return housekeeping.isFull();
+    }
+
+    /** For a tool that appends as fast as it can, and has no votes to cast meanwhile. The executor must have its own threads. */
+    public void awaitRoom() {
+        while (pressure() > 0) {
+            failure.throwIfAny();
+            housekeeping.scheduleWhatIsDue();
+            LockSupport.parkNanos(1_000_000);
         }
+    }
+
+    /** About how much journal a restart would replay. */
+    public long unsavedBytes() {
+        return housekeeping.unsavedBytes();
     }
 
     /** For a host that calls once a second. */
@@ -196,11 +172,7 @@ public final class Store implements Journal, History, AutoCloseable {
     public DiskSpace diskSpace(long sinceLastCallMillis) {
         long free = freeBytes();
         boolean hasRoom = free >= 2 * options.reserveBytes();
-        long bytes = journalBytes.get();
-        long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, sinceLastCallMillis);
-        spares.want(hasRoom && perSecond >= options.checkpointBytes() / SPARES_WAIT_SECONDS);
-        archive.onTime(sinceLastCallMillis, perSecond, hasRoom);
-        reclaiming.schedule();
+        housekeeping.onTime(sinceLastCallMillis, hasRoom);
         return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
     }
 
@@ -296,20 +268,14 @@ public final class Store implements Journal, History, AutoCloseable {
             return;
         }
         isClosed = true;
+        housekeeping.stop();
         try (disk;
                 index) {
             if (!failure.hasHappened()) {
-                checkpoint.run();
+                housekeeping.lastCheckpoint();
             }
         } catch (IOException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
-        }
-    }
-
-    private void reclaim() throws IOException {
-        if (!isClosed) {
-            memory.catchUp();
-            archive.reclaim(memory);
         }
     }
 }

@@ -7,9 +7,9 @@ import org.tallystick.storage.device.Disk;
  * A store's sizes. None is part of the format, so they may differ from one start to the next.
  *
  * @param blockBytes frames are padded to this: the most that the device may tear when one byte is written
- * @param segmentBytes a journal file takes no new frame once it is this long
+ * @param segmentBytes a journal file is left, as soon as the next is ready, once it is this long
  * @param prewriteBytes how many zeros to write ahead of small frames, until there are old journal files to reuse
- * @param checkpointBytes how much journal is moved to the archive at a time; a restart replays twice this at most
+ * @param checkpointBytes how much journal is moved to the archive at a time
  */
 public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int checkpointBytes, Keeping keeping) {
     public static final StoreOptions DEFAULT =
@@ -47,6 +47,16 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
     /** A checkpoint makes about four files, so that several threads can share it when one is too slow. */
     int historyFileBytes() {
         return checkpointBytes / 4;
+    }
+
+    /** The most journal that may wait for a checkpoint, and so that a restart replays. Archiving it may take as much room again. */
+    long maxUnsavedBytes(boolean hasRoom) {
+        return (hasRoom ? 5L : 2L) * checkpointBytes;
+    }
+
+    /** What the journal needs while checkpoints keep up. */
+    public int usualSegments() {
+        return 2 * Math.ceilDiv(checkpointBytes, segmentBytes) + 2;
     }
 
     /** What one checkpoint can write. */

@@ -102,7 +102,10 @@ class KeptSegmentsTest {
         machine.run(script.subList(0, 1)).close();
         machine.run(script.subList(1, 2)).close();
         Store store = machine.start();
-        script.subList(2, 5).forEach(store::appendAndSync);
+        for (List<JournalRecord> records : script.subList(2, 5)) {
+            store.appendAndSync(records);
+            machine.runOnly("segments");
+        }
         machine.losePower();
         machine.disk.flipBit(machine.files("state-").getLast(), 70);
 

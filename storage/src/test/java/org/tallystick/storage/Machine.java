@@ -45,6 +45,15 @@ final class Machine {
         }
     }
 
+    void runOnly(String chore) {
+        for (Runnable task : List.copyOf(background)) {
+            if (task.toString().equals(chore)) {
+                background.remove(task);
+                task.run();
+            }
+        }
+    }
+
     void losePower() {
         disk.losePower(random);
         index.losePower(random);

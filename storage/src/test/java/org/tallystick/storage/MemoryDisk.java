@@ -30,6 +30,7 @@ final class MemoryDisk implements Disk {
     int syncs;
     int createdSegments;
     boolean isFull;
+    boolean isStrained;
     boolean failsSyncs;
 
     private static final class File {
@@ -186,6 +187,11 @@ final class MemoryDisk implements Disk {
         power.step();
         syncedFiles = new TreeMap<>(files);
         unsyncedNames.clear();
+    }
+
+    @Override
+    public boolean isStrained() {
+        return isStrained;
     }
 
     @Override

@@ -106,6 +106,7 @@ public final class StoreBenchmark {
             LockSupport.parkNanos(start + 1_000_000L * PACE_MILLIS * i - System.nanoTime());
             warm = i == warmUp ? Usage.now() : warm;
             long before = System.nanoTime();
+            store.awaitRoom();
             store.appendAndSync(records);
             nanos[i] = System.nanoTime() - before;
             store.afterSync();

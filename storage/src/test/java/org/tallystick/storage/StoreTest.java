@@ -28,9 +28,15 @@ class StoreTest {
     }
 
     @Test
-    void aRestartReadsABoundedTailEvenIfTheBackgroundNeverRan() {
+    void aRestartReadsABoundedTailEvenIfCheckpointsRanOnlyWhenTheStoreWasFull() {
         Store store = machine.start();
-        traffic.messages(1, 1000).forEach(store::appendAndSync);
+        for (List<JournalRecord> records : traffic.messages(1, 1000)) {
+            if (store.isFull()) {
+                machine.runBackground();
+            }
+            store.appendAndSync(records);
+            machine.runOnly("segments");
+        }
         machine.losePower();
         machine.disk.bytesRead = 0;
 

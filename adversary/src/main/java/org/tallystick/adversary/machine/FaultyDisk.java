@@ -120,6 +120,16 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
+    public boolean isStrained() {
+        return disk.isStrained();
+    }
+
+    @Override
+    public void hurry(boolean isUrgent) {
+        disk.hurry(isUrgent);
+    }
+
+    @Override
     public long freeBytes() throws IOException {
         return disk.freeBytes();
     }

@@ -152,6 +152,7 @@ final class BacklogWriter {
             attest(bundles.subList(from, Math.min(from + Workload.MEMBERS, bundles.size())), records);
         }
         store.appendAndSync(records);
+        store.awaitRoom();
     }
 
     private void attest(List<List<Batch>> batchesByBundle, List<JournalRecord> records) {

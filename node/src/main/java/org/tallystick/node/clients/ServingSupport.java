@@ -3,6 +3,7 @@ package org.tallystick.node.clients;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
@@ -21,10 +22,12 @@ public final class ServingSupport implements ServingHost {
     private final Inbox slices;
     private final Inbox queries;
     private final Readers readers;
+    private final DoubleSupplier storePressure;
     private final Statistics statistics;
     private final AtomicLong waitingBytes = new AtomicLong();
 
-    public ServingSupport(ReplicaThread replica, Readers readers, Statistics statistics) {
+    public ServingSupport(ReplicaThread replica, Readers readers, DoubleSupplier storePressure, Statistics statistics) {
+        this.storePressure = storePressure;
         slices = replica.newInbox();
         queries = replica.newInbox();
         this.readers = readers;
@@ -43,6 +46,11 @@ public final class ServingSupport implements ServingHost {
             replica.onSubmission(slice);
         });
         return true;
+    }
+
+    @Override
+    public double storePressure() {
+        return storePressure.getAsDouble();
     }
 
     @Override

@@ -27,6 +27,7 @@ public final class SpaceWatch {
         this.folder = folder;
         this.inbox = inbox;
         statistics.gauge("disk.free-bytes", () -> freeBytes);
+        statistics.gauge("disk.unsaved-bytes", store::unsavedBytes);
         statistics.gauge("disk.refusing", () -> space == DiskSpace.ENOUGH ? 0 : 1);
     }
 

@@ -208,6 +208,7 @@ final class NodeProcess implements ServingEffects {
         Clock clock = machine.clock();
         replica.setTime(clock.monotonicMicros(), clock.dateMillis());
         replica.setDiskSpace(machine.diskSpace());
+        replica.setStoreFull(store.isFull());
         if (machine.isHonest()) {
             stage.auditor().onHonestClock(clock.dateMillis(), stage.tuning().clockToleranceMillis());
         }
@@ -362,6 +363,11 @@ final class NodeProcess implements ServingEffects {
         public boolean submit(Authentic slice) {
             give(() -> replica.onSubmission(slice));
             return true;
+        }
+
+        @Override
+        public double storePressure() {
+            return store.pressure();
         }
 
         /** The few simulated apps would never wait at a door of the usual size. */

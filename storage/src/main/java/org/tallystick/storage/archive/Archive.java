@@ -163,7 +163,7 @@ public final class Archive {
 
     /** Tells it how fast the journal has grown for a while, and whether there is room for a sorted copy. */
     public void onTime(long millis, long journalBytesPerSecond, boolean hasRoom) {
-        budget.onTime(millis, journalBytesPerSecond, hasRoom);
+        budget.onTime(millis, journalBytesPerSecond, hasRoom, disk.isStrained());
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */

@@ -6,6 +6,7 @@ final class DiskBudget {
     private final long maxSavedBytes;
     private long journalBytesPerSecond;
     private long savedBytes;
+    private volatile boolean isTight;
 
     /** A fifth of the disk stays free, or queues would form in front of the syncs. */
     DiskBudget(long diskBytesPerSecond, long maxSavedBytes) {
@@ -13,17 +14,19 @@ final class DiskBudget {
         this.maxSavedBytes = maxSavedBytes;
     }
 
-    synchronized void onTime(long millis, long latestBytesPerSecond, boolean hasRoom) {
+    /** @param isStrained the disk has shown that it cannot keep up, whatever it was said to take */
+    synchronized void onTime(long millis, long latestBytesPerSecond, boolean hasRoom, boolean isStrained) {
         // It falls slowly, so that a stall of the disk does not pass for a calm.
         journalBytesPerSecond += (latestBytesPerSecond - journalBytesPerSecond)
                 / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 32);
+        isTight = isStrained || 2 * journalBytesPerSecond > bytesPerSecond;
         long earned = Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
         savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + earned);
     }
 
     /** True if what comes in cannot be written twice. */
-    synchronized boolean isTight() {
-        return 2 * journalBytesPerSecond > bytesPerSecond;
+    boolean isTight() {
+        return isTight;
     }
 
     /** Whether there is time for this much extra work. If so, it is counted. */

@@ -91,6 +91,14 @@ public interface Disk extends Closeable {
     /** Makes the list of names durable. */
     void syncFolder() throws IOException;
 
+    /** Whether syncs have lately been far slower than this disk can do them. It never blocks. */
+    default boolean isStrained() {
+        return false;
+    }
+
+    /** While syncs are slow, bulk writes and the freeing of files give way to them, unless they are told to hurry. */
+    default void hurry(boolean isUrgent) {}
+
     /** How much more can be written. */
     default long freeBytes() throws IOException {
         return Long.MAX_VALUE;

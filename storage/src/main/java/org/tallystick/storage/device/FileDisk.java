@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
@@ -28,6 +29,12 @@ public final class FileDisk implements Disk {
 
     private static final int FREEING_STEP_BYTES = 2 * Limits.MIB;
 
+    /** A bulk write that gives way rests this many times as long as it took, up to a limit. */
+    private static final int REST_FACTOR = 2;
+
+    private static final long MAX_REST_NANOS = 50_000_000;
+
+    private final SyncWatch syncs = new SyncWatch(System.nanoTime());
     private final Path folder;
     private final FolderLock lock;
 
@@ -46,6 +53,7 @@ public final class FileDisk implements Disk {
     /** What direct I/O must be aligned to, or 0 once the file system has refused it. */
     private volatile long directBlockBytes;
 
+    private volatile boolean isHurried;
     private volatile boolean isClosed;
 
     private FileDisk(Path folder, long blockBytes, FolderLock lock) {
@@ -109,6 +117,7 @@ public final class FileDisk implements Disk {
     /** Direct I/O takes no fresh pages of memory, and leaves nothing for the kernel to write back in one burst. */
     @Override
     public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
+        long startNanos = System.nanoTime();
         long block = directBlockBytes;
         FileChannel direct =
                 block > 0 && position % block == 0 && bytes.remaining() % block == 0 ? directWriterOf(file) : null;
@@ -118,6 +127,24 @@ public final class FileDisk implements Disk {
             write(file, position, bytes);
             sync(file);
         }
+        giveWay(startNanos);
+    }
+
+    private void giveWay(long busySinceNanos) {
+        long now = System.nanoTime();
+        if (!isHurried && syncs.areSyncsSlow(now)) {
+            LockSupport.parkNanos(Math.min(REST_FACTOR * (now - busySinceNanos), MAX_REST_NANOS));
+        }
+    }
+
+    @Override
+    public boolean isStrained() {
+        return syncs.isStrained(System.nanoTime());
+    }
+
+    @Override
+    public void hurry(boolean isUrgent) {
+        isHurried = isUrgent;
     }
 
     @Override
@@ -145,7 +172,9 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync(String file) throws IOException {
+        long startNanos = System.nanoTime();
         writerOf(file).force(false);
+        syncs.onSynced(startNanos, System.nanoTime());
     }
 
     @Override
@@ -177,10 +206,12 @@ public final class FileDisk implements Disk {
     }
 
     /** Where freed blocks are discarded at once, the device serves nobody else meanwhile: 10 ms for a whole file. */
-    private static void shorten(FileChannel channel, long size) throws IOException {
+    private void shorten(FileChannel channel, long size) throws IOException {
         for (long left = channel.size(); left > size; ) {
             left = Math.max(size, left - FREEING_STEP_BYTES);
+            long startNanos = System.nanoTime();
             channel.truncate(left);
+            giveWay(startNanos);
         }
     }
 
