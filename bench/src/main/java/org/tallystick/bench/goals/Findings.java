@@ -59,7 +59,8 @@ final class Findings {
         line.put("p50_ms", number(stream.path("delivery_p50_ms")));
         line.put("p99_ms", number(stream.path("delivery_p99_ms")));
         line.put("max_ms", number(stream.path("delivery_max_ms")));
-        line.put("lost", number(stream.path("failed")) + number("/summary/undelivered"));
+        line.put("failed", number(stream.path("failed")));
+        line.put("undelivered", number("/summary/undelivered"));
         line.put("violations", number("/summary/violations"));
         line.put(
                 "problems",

@@ -115,7 +115,11 @@ record Goal(String name, String arguments, List<Side> rivals, Consumer<Findings>
                 measure,
                 Stream.concat(
                                 Stream.of(limits),
-                                Stream.of(atMost("lost", 0), atMost("violations", 0), atMost("problems", 0)))
+                                Stream.of(
+                                        atMost("failed", 0),
+                                        atMost("undelivered", 0),
+                                        atMost("violations", 0),
+                                        atMost("problems", 0)))
                         .toList());
     }
 

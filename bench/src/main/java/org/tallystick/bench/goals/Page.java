@@ -31,7 +31,7 @@ final class Page {
             "cold_mb_s",
             "of_disk");
 
-    private static final List<String> SHOWN_UNLESS_ZERO = List.of("lost", "violations", "problems");
+    private static final List<String> SHOWN_UNLESS_ZERO = List.of("failed", "undelivered", "violations", "problems");
 
     private final List<String> text = new ArrayList<>();
     private final Map<String, Plot> plots = new LinkedHashMap<>();
@@ -117,10 +117,18 @@ final class Page {
         var latency = new Plot("Delivery p99 in ms, by rate", "messages acknowledged a second", true);
         var cost = new Plot("Messages per CPU-second of all brokers, by rate", "messages acknowledged a second", true);
         header(List.of(
-                "Side", "`scale`", "`rate`", "`p50_ms`", "`p99_ms`", "`growth`", "`lost`", "`leader_changes`", "Held"));
+                "Side",
+                "`scale`",
+                "`rate`",
+                "`p50_ms`",
+                "`p99_ms`",
+                "`growth`",
+                "`failed`",
+                "`leader_changes`",
+                "Held"));
         for (Line run : runs.stream().filter(each -> each.side() != Side.DISK).toList()) {
             var cells = new ArrayList<>(List.of(run.side().label));
-            Stream.of("scale", "rate", "p50_ms", "p99_ms", "growth", "lost", "leader_changes")
+            Stream.of("scale", "rate", "p50_ms", "p99_ms", "growth", "failed", "leader_changes")
                     .forEach(figure -> cells.add(Line.format(run.get(figure), 3)));
             cells.add(new RateSearch(run.side(), runs).held(run) ? "yes" : "no");
             row(cells);

@@ -19,7 +19,7 @@ record RateSearch(Side side, List<Line> runs) {
     private static final double FINEST_STEP = 1.15;
 
     boolean held(Line run) {
-        boolean isWhole = run.get("lost") + run.get("violations") + run.get("problems") == 0;
+        boolean isWhole = run.get("failed") + run.get("undelivered") + run.get("violations") + run.get("problems") == 0;
         return isWhole
                 && (side == Side.KAFKA_FSYNC
                         ? run.get("growth") <= TOLERATED_GROWTH && run.get("p99_ms") <= KAFKA_P99_MS

@@ -107,7 +107,8 @@ public final class TextSummary {
         var warnings = new ArrayList<>(report.problems());
         Report.Totals totals = report.summary().totals();
         if (totals.failed() + totals.undelivered() > 0) {
-            warnings.add("Not every message arrived: %s failed, and %s deliveries are missing."
+            warnings.add(("Not every message arrived: %s failed, so were never acknowledged, and %s deliveries of"
+                            + " acknowledged messages are missing.")
                     .formatted(count(totals.failed()), count(totals.undelivered())));
         }
         if (report.run().readBackFrom().isEmpty()) {

@@ -19,7 +19,7 @@ import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Latencies;
 
 class GoalTest {
-    private static final String WHOLE = " lost=0 violations=0 problems=0 leader_changes=0";
+    private static final String WHOLE = " failed=0 undelivered=0 violations=0 problems=0 leader_changes=0";
 
     private static Line run(String text) {
         return Line.parse(text + WHOLE);
@@ -45,8 +45,10 @@ class GoalTest {
         Goal goal = Goal.named("all-clients");
 
         assertThat(goal.verdict(run("all-clients ours p99_ms=9"), List.of())).isEqualTo("MISSED rss_mb at most 2048");
-        assertThat(goal.verdict(Line.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " lost=1"), List.of()))
-                .isEqualTo("MISSED lost at most 0");
+        assertThat(goal.verdict(Line.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " failed=1"), List.of()))
+                .isEqualTo("MISSED failed at most 0");
+        assertThat(goal.verdict(Line.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " undelivered=1"), List.of()))
+                .isEqualTo("MISSED undelivered at most 0");
     }
 
     @Test
