@@ -10,13 +10,11 @@ import org.tallystick.ledger.wire.ToNode;
  * an outage or overload that is every client at once, so pings get rarer as they get slower or stay fruitless.
  */
 final class Liveness {
-    private static final long QUIET_MICROS = 300 * Agenda.MILLIS;
-    private static final long PONG_PATIENCE_MICROS = 400 * Agenda.MILLIS;
-    private static final long OWN_PAUSE_MICROS = 100 * Agenda.MILLIS;
+    private static final long OWN_PAUSE_MICROS = 20 * Agenda.MILLIS;
     /** Long, because the client leaves as soon as another member answers, and until then this link is its best hope. */
     private static final long DEAD_MICROS = 30 * Agenda.SECONDS;
 
-    private static final long MAX_QUIET_MICROS = 8 * QUIET_MICROS;
+    private static final long MAX_QUIET_MICROS = 8 * Rhythm.MAX_QUIET_MICROS;
     private static final int QUIET_PER_ROUND_TRIP = 4;
 
     /** No question has this ID, so the route sees the answer. */
@@ -27,46 +25,86 @@ final class Liveness {
     private final Runnable onTick;
     private final Agenda.Alarm tick;
     private final Patience patience;
+    private final Rhythm rhythm = new Rhythm();
     private @Nullable Link pinged;
     private long pingedAtMicros;
-    private boolean awaitsAnswer;
-    private long quietMicros = QUIET_MICROS;
+    private boolean awaitsPong;
+    private boolean hasPingedOthers;
+    private boolean isWaiting;
+    private boolean awaitsFirstAnswer;
+    /** When the wait began, or the last message other than a pong came. */
+    private long newsAtMicros;
+
+    private long quietMicros = Rhythm.MAX_QUIET_MICROS;
 
     Liveness(Context context, Route route, Runnable onTick) {
         this.context = context;
         this.route = route;
         this.onTick = onTick;
         this.tick = context.agenda.alarm(this::onTick);
-        this.patience = new Patience(context.agenda, PONG_PATIENCE_MICROS);
+        this.patience = new Patience(context.agenda, Rhythm.MAX_QUIET_MICROS);
     }
 
+    /** Call while someone is waiting. */
     void start() {
-        tick.setIn(QUIET_MICROS);
+        if (!isWaiting) {
+            isWaiting = true;
+            awaitsFirstAnswer = true;
+            newsAtMicros = context.now();
+            quietMicros = rhythm.firstQuietMicros();
+            tick.setIn(quietMicros);
+        }
     }
 
-    void stop() {
-        tick.cancel();
+    /** Nobody is waiting any more. */
+    void rest(boolean keepsTicking) {
+        if (!keepsTicking) {
+            tick.cancel();
+        }
+        isWaiting = false;
         pinged = null;
-        awaitsAnswer = false;
+        awaitsPong = false;
+    }
+
+    /** How long a well member may take to answer, going by the one in use. */
+    long answerMicros() {
+        return rhythm.pongMicros();
     }
 
     /** Call for each message from the member in use. */
     void onHeard(ToClient message) {
-        long slowMicros = awaitsAnswer ? QUIET_PER_ROUND_TRIP * (context.now() - pingedAtMicros) : 0;
-        // A reader may rightly hear nothing for hours, and must notice a freeze as soon as ever.
-        long fruitlessMicros = message instanceof ToClient.Pong && !route.isReadFrom() ? 2 * quietMicros : 0;
-        quietMicros = Math.min(MAX_QUIET_MICROS, Math.max(QUIET_MICROS, Math.max(slowMicros, fruitlessMicros)));
-        awaitsAnswer = false;
+        long now = context.now();
+        long slowMicros = awaitsPong ? QUIET_PER_ROUND_TRIP * (now - pingedAtMicros) : 0;
+        long fruitlessMicros = 0;
+        if (message instanceof ToClient.Pong) {
+            if (awaitsPong) {
+                rhythm.onAnswer(now - pingedAtMicros);
+            }
+            // A reader may rightly hear nothing for hours, and must still notice a freeze soon.
+            fruitlessMicros = Math.min(2 * quietMicros, route.isReadFrom() ? Rhythm.MAX_QUIET_MICROS : Long.MAX_VALUE);
+        } else if (isWaiting) {
+            if (awaitsFirstAnswer) {
+                rhythm.onAnswer(now - newsAtMicros);
+            } else {
+                rhythm.onGap(now - newsAtMicros);
+            }
+            awaitsFirstAnswer = false;
+            newsAtMicros = now;
+        }
+        awaitsPong = false;
+        quietMicros =
+                Math.min(MAX_QUIET_MICROS, Math.max(rhythm.laterQuietMicros(), Math.max(slowMicros, fruitlessMicros)));
     }
 
     private void onTick() {
         long overdueMicros = tick.overdueMicros();
         onTick.run();
         if (!route.isWaitedOn()) {
-            stop();
+            rest(false);
             return;
         }
-        tick.setIn(QUIET_MICROS);
+        start();
+        tick.setIn(Rhythm.MAX_QUIET_MICROS);
         Link link = route.current();
         if (link == null) {
             return;
@@ -81,19 +119,31 @@ final class Liveness {
         }
         route.withdraw(this);
         pinged = null;
-        awaitsAnswer = link.silenceMicros() >= quietMicros;
-        if (awaitsAnswer) {
+        long silenceMicros = Math.min(link.silenceMicros(), context.now() - newsAtMicros);
+        awaitsPong = silenceMicros >= quietMicros;
+        if (awaitsPong) {
             pinged = link;
             pingedAtMicros = context.now();
+            hasPingedOthers = false;
             link.send(PING);
+            tick.setIn(allowedMicros() / 2);
         } else {
-            tick.setIn(quietMicros - link.silenceMicros());
+            tick.setIn(quietMicros - silenceMicros);
         }
     }
 
+    private long allowedMicros() {
+        return patience.stretch(rhythm.pongMicros()) * route.patienceFactor();
+    }
+
     private void judge(Link link, long unansweredMicros) {
+        if (!hasPingedOthers) {
+            // Another member may have frozen too. The client will go to one that has answered since.
+            hasPingedOthers = true;
+            route.sendAside(PING);
+        }
         String detail = "it has been silent for " + link.silenceMicros() / Agenda.MILLIS + " ms";
-        long leftMicros = patience.micros() * route.patienceFactor() - unansweredMicros;
+        long leftMicros = allowedMicros() - unansweredMicros;
         if (unansweredMicros >= DEAD_MICROS) {
             link.fail(Reason.FROZEN, detail);
         } else if (leftMicros > 0) {

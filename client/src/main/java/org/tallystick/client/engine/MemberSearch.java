@@ -55,8 +55,7 @@ final class MemberSearch {
         if (context.now() - triedAtMicros > CALM_MICROS) {
             tries = 0;
         }
-        long waitMicros =
-                trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectPatience.micros() * patienceFactor());
+        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros());
         if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
             nextTry.setIn(triedAtMicros + waitMicros - context.now());
             return;
@@ -69,6 +68,13 @@ final class MemberSearch {
             connectPatience.ranOut();
         }
         tryNext();
+    }
+
+    /** Members may freeze together, so a client that is leaving one does not wait long for the next f - 1. */
+    private long connectMicros() {
+        boolean isHurried = route.seemsFrozen() && trying.size() < context.maxFaulty();
+        return (isHurried ? connectPatience.stretch(route.answerMicros()) : connectPatience.micros())
+                * patienceFactor();
     }
 
     /** In a rolling restart a client moves again and again, and that is no sign of trouble everywhere. */

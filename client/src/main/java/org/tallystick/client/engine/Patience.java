@@ -19,10 +19,15 @@ final class Patience {
     }
 
     long micros() {
+        return stretch(baseMicros);
+    }
+
+    /** For a patience whose base changes. */
+    long stretch(long micros) {
         if (agenda.now() - ranOutAtMicros > CALM_MICROS + (baseMicros << doublings)) {
             doublings = 0;
         }
-        return baseMicros << doublings;
+        return micros << doublings;
     }
 
     void ranOut() {

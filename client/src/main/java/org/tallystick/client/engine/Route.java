@@ -12,6 +12,7 @@ import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * The way to one group: the member in use, and any side links to others.
@@ -83,8 +84,8 @@ final class Route {
 
     /** Call when a user stops waiting. Away from home the timer runs on, to lead the client back. */
     void rest() {
-        if (current != null && current.member == context.home && !isWaitedOn()) {
-            liveness.stop();
+        if (!isWaitedOn()) {
+            liveness.rest(current == null || current.member != context.home);
         }
     }
 
@@ -107,6 +108,15 @@ final class Route {
     @Nullable
     Link writer() {
         return current != null && current.standing() == Standing.CURRENT ? current : null;
+    }
+
+    /** Sends it on each side link that is open, if there is any. */
+    void sendAside(ToNode message) {
+        for (Link link : links) {
+            if (link != null && !uses(link) && link.standing() == Standing.CURRENT) {
+                link.send(message);
+            }
+        }
     }
 
     /** Every open link whose member answers readers. */
@@ -158,6 +168,15 @@ final class Route {
 
     int patienceFactor() {
         return search.patienceFactor();
+    }
+
+    /** True while everything waits for another member to be found. */
+    boolean seemsFrozen() {
+        return suspicion != null && suspicion.reason == Reason.FROZEN;
+    }
+
+    long answerMicros() {
+        return liveness.answerMicros();
     }
 
     boolean isUnsatisfied() {

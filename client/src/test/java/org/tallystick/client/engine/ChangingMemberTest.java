@@ -10,6 +10,8 @@ import static org.tallystick.client.engine.ScriptedExchange.text;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -66,6 +68,33 @@ class ChangingMemberTest {
         exchange.write(FIRST_ID, "news");
 
         assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_100);
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
+    }
+
+    @Test
+    void aPublisherThatIsUsedToQuickAnswersLeavesAFrozenMemberInAQuarterOfASecond() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.await(publisher.send(text("second")));
+        exchange.home().isFrozen = true;
+
+        assertThat(exchange.runUntil(publisher.send(text("third"))::isDone)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aBusySubscriberPassesOverAWitnessThatFrozeWithItsHome(int witness) {
+        startTailing();
+        for (int i = 0; i < 50; i++) {
+            exchange.write(FIRST_ID, "trade " + i);
+            exchange.runFor(10);
+        }
+        exchange.home().isFrozen = true;
+        var inUse =
+                exchange.nodes.stream().filter(node -> !node.sessions.isEmpty()).toList();
+        inUse.get(witness).isFrozen = true;
+        exchange.write(FIRST_ID, "news");
+
+        assertThat(exchange.runUntil(() -> app.messages.size() == 51)).isLessThan(250);
         assertThat(app.reasons()).containsExactly("0 FROZEN");
     }
 
