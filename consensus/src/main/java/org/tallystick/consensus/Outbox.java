@@ -68,6 +68,11 @@ final class Outbox {
         }
     }
 
+    /** What has been recorded does not linger, as something waits for it. */
+    void hurry() {
+        lingerUntil = Context.NEVER;
+    }
+
     void raiseCounter(long value) {
         counter = Math.max(counter, value);
         record(new JournalRecord.Counter(counter));

@@ -36,6 +36,8 @@ final class Partition {
     boolean hasForgotten;
     /** True if it started this view itself since its last restart, and so knows all that it proposed in it. */
     boolean mayPropose;
+    /** After so many flushes its creation and its view are on the disk. A restart before then could lead this view again. */
+    long viewSyncedByFlush;
 
     /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
     boolean hasStuckSlots;
@@ -242,6 +244,7 @@ final class Partition {
         view = laterView;
         askedView = Math.max(askedView, view);
         context.outbox.record(new JournalRecord.View(id, view, askedView));
+        viewSyncedByFlush = context.outbox.flushOfLatestRecord();
         isStarted = false;
         hasStuckSlots = true;
         mayPropose = false;

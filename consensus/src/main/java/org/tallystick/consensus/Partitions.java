@@ -41,8 +41,11 @@ final class Partitions {
         var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
         governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
-        if (governance != null) {
-            governance.mayPropose = recovered.counter() == 0 && governance.leader() == context.self();
+        if (governance != null && recovered.counter() == 0 && governance.leader() == context.self()) {
+            // So that the next start is not taken for the first again.
+            context.outbox.raiseCounter(1);
+            governance.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
+            governance.mayPropose = true;
         }
         recovered.governance().forEach(batch -> create(batch, stored));
     }
@@ -80,10 +83,12 @@ final class Partitions {
 
     void applyGovernance(Batch batch) {
         recentGovernance.add(new Learned(context.now, batch.height()));
+        context.outbox.hurry();
         for (Partition partition : create(batch, Map.of())) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
             partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
+            partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
         }
     }
 

@@ -31,6 +31,9 @@ final class Proposer {
     private final Rounds rounds;
     private final Ordering ordering;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
+    /** Ready but for a sync. Without it, a power cut could make this leader propose one height twice, as a liar does. */
+    private final List<Partition> unsynced = new ArrayList<>();
+
     private final Pacer pacer;
 
     Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering) {
@@ -51,6 +54,11 @@ final class Proposer {
             partition.isReady = true;
             ready.add(partition);
         }
+    }
+
+    void onFlushed() {
+        ready.addAll(unsynced);
+        unsynced.clear();
     }
 
     /** Proposes at once after a quiet spell, and otherwise at the set pace. */
@@ -80,6 +88,10 @@ final class Proposer {
         int bytes = 0;
         while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
             Partition partition = ready.removeFirst();
+            if (context.outbox.flushesDone() < partition.viewSyncedByFlush) {
+                unsynced.add(partition);
+                continue;
+            }
             partition.isReady = false;
             Proposal.Entry entry = partition.mayPropose ? nextEntry(partition) : null;
             if (entry != null) {

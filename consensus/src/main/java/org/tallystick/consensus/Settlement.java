@@ -87,10 +87,7 @@ final class Settlement {
         return true;
     }
 
-    /**
-     * An honest leader proposes one batch for each view and height. The exception is a new partition's first, if a power cut
-     * takes the partition's creation with it. That is rare, and costs the leader no more than its partitions for a while.
-     */
+    /** An honest leader proposes one batch for each view and height, across restarts too: see {@link Partition#mayPropose}. */
     private void noticeRival(Partition partition, Leaf proven) {
         for (Slot slot : partition.slots) {
             if (slot.leaf.view() == proven.view()

@@ -91,7 +91,7 @@ final class ViewStarts {
         NewView start = partition.ballots().start;
         if (start != null) {
             follow(partition, start);
-        } else if (partition.leader() == context.self() && partition.maySpeak()) {
+        } else if (partition.leader() == context.self() && partition.maySpeak() && !partition.needsRenewal()) {
             lead(partition);
         }
     }

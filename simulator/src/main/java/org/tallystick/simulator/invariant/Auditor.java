@@ -196,6 +196,11 @@ public final class Auditor {
         switch (message) {
             case Proposal proposal -> {
                 chronicle.add(proposal);
+                if (cast.isHonest(member)) {
+                    proposal.entries().stream()
+                            .map(entry -> Leaf.of(entry.view(), entry.batch()))
+                            .forEach(leaf -> votesOf(leaf.partition()).onProposal(member, leaf));
+                }
                 if (proposal.entries().size() > 1) {
                     world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
                 }

@@ -34,6 +34,8 @@ public enum Invariant {
 
     /** Across restarts, an honest member's attestations lie on one chain, and so do its votes in each view until a certificate contradicts them. */
     NO_CONFLICTING_VOTES,
+    /** Across restarts, an honest leader proposes one batch for each view and height, so none is taken for an equivocator. */
+    NO_RIVAL_PROPOSALS,
     NO_STATEMENT_BEFORE_ITS_SYNC,
     NO_VOTE_BELOW_A_REPORTED_VIEW,
     COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES,

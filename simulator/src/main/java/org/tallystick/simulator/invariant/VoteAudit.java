@@ -24,10 +24,13 @@ final class VoteAudit {
     /** For one partition. A healthy member needs a handful. */
     private static final int MAX_ASKS_A_SECOND = 100;
 
+    private record Place(long view, long height) {}
+
     /** One member's highest vote in each phase and view. Its other votes there are for ancestors of these. */
     private static final class Voter {
         final Map<Long, Leaf> prepared = new HashMap<>();
         final Map<Long, Leaf> committed = new HashMap<>();
+        final Map<Place, Leaf> proposed = new HashMap<>();
 
         @Nullable
         Leaf attested;
@@ -54,6 +57,13 @@ final class VoteAudit {
         this.cast = cast;
         this.chronicle = chronicle;
         voters = IntStream.range(0, cast.size()).mapToObj(_ -> new Voter()).toList();
+    }
+
+    void onProposal(int member, Leaf leaf) {
+        Leaf first = voters.get(member).proposed.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
+        Invariant.NO_RIVAL_PROPOSALS.require(
+                first == null || first.equals(leaf),
+                () -> cast.nameOf(member) + " proposed " + leaf + " after " + first);
     }
 
     void onVote(int member, Phase phase, Leaf leaf, long certifiedHeight) {
