@@ -48,7 +48,7 @@ final class HandOver {
         if (context.since(begunAt) < NOTICE_MICROS) {
             return Leaving.HANDING_OVER;
         }
-        if (!isQuorumStaying()) {
+        if (!mayQuorumStay()) {
             return Leaving.POINTLESS;
         }
         boolean isGivenUpByAll = context.since(begunAt) >= PATIENCE_MICROS + context.tuning.silenceMicros();
@@ -64,7 +64,7 @@ final class HandOver {
     }
 
     void step() {
-        if (!context.isLeaving || context.since(begunAt) < NOTICE_MICROS || !isQuorumStaying()) {
+        if (!context.isLeaving || context.since(begunAt) < NOTICE_MICROS || !mayQuorumStay()) {
             return;
         }
         context.refusesToLead = context.since(begunAt) >= PATIENCE_MICROS;
@@ -96,8 +96,13 @@ final class HandOver {
         }
     }
 
-    private boolean isQuorumStaying() {
-        return peers.others().stream().filter(this::isStaying).count() >= context.seat.quorum();
+    /** Up to f members that say that they are stopping too may be lying, so their word does not cut the hand-over short. */
+    private boolean mayQuorumStay() {
+        List<Peer> alive = peers.others().stream()
+                .filter(peer -> peers.isAlive(peer.member))
+                .toList();
+        return alive.size() >= context.seat.quorum()
+                && alive.stream().filter(Peer::isLeaving).count() <= context.seat.maxFaulty();
     }
 
     private boolean isStaying(Peer peer) {

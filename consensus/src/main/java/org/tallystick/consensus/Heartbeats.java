@@ -9,6 +9,9 @@ import org.tallystick.ledger.governance.Catalog;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 final class Heartbeats {
+    /** No heartbeat is skipped for this long after one with new heights, so that a freeze under load shows soon. */
+    static final long BRISK_MICROS = 1_000_000;
+
     private static final int QUIET_BEATS_PER_SILENCE = 5;
 
     private final Context context;
@@ -17,6 +20,7 @@ final class Heartbeats {
 
     private long number;
     private long sentAt = Context.NEVER;
+    private long announcedAt = Context.NEVER;
     private boolean saidFit;
     private long saidAccused;
 
@@ -38,7 +42,8 @@ final class Heartbeats {
     void send() {
         boolean isFit = peers.claimsToBeFit();
         long accused = peers.accused();
-        boolean hasNews = certified.hasUnannounced()
+        announcedAt = certified.hasUnannounced() ? context.now : announcedAt;
+        boolean hasNews = context.since(announcedAt) < BRISK_MICROS
                 || isFit != saidFit
                 || accused != saidAccused
                 || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
@@ -79,6 +84,9 @@ final class Heartbeats {
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), context.now);
         Heartbeat.Survey survey = heartbeat.survey();
+        if (survey == null && !heartbeat.heights().isEmpty()) {
+            peer.announcedAt = context.now;
+        }
         if (survey == null || survey.askerBoot() != context.boot) {
             return null;
         }

@@ -31,6 +31,7 @@ final class Patience {
     private final List<Leader> leaders;
     private long windowStartedAt = Context.NEVER;
     private long micros;
+    private long slowness;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
@@ -73,7 +74,7 @@ final class Patience {
     /** Uses the median leader, which f liars cannot raise above an honest one. */
     void update() {
         long minimum = context.tuning.minPatienceMicros();
-        long slowness = median(leader -> Math.max(leader.worst, leader.worstBefore));
+        slowness = median(leader -> Math.max(leader.worst, leader.worstBefore));
         long stall = median(leader -> Math.min(leader.longestWait, context.since(leader.certifiedAt)));
         stall = Math.max(stall, context.outbox.flushingForMicros(context.now));
         long wanted = Math.max(
@@ -101,6 +102,11 @@ final class Patience {
 
     long micros() {
         return micros;
+    }
+
+    /** The median leader's worst recent delay. */
+    long slownessMicros() {
+        return slowness;
     }
 
     long microsFor(Partition partition) {

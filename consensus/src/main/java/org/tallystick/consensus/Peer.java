@@ -22,6 +22,8 @@ final class Peer {
     final int member;
 
     long heardAt = Context.NEVER;
+    /** When it last announced new certificates. It skips no heartbeat for a while after that. */
+    long announcedAt = Context.NEVER;
 
     /** What was sent to it before then may have been lost. */
     long backInTouchAt = Context.NEVER;
@@ -76,6 +78,11 @@ final class Peer {
         if (isSurveyed) {
             roundTripMicros += (Math.clamp(now - opinion.echoMicros(), 0, MAX_ROUND_TRIP_MICROS) - roundTripMicros) / 4;
         }
+    }
+
+    /** True if its next heartbeat was due without delay when it was last heard. */
+    boolean wasBusy() {
+        return heardAt - announcedAt < Heartbeats.BRISK_MICROS / 2 && announcedAt != Context.NEVER;
     }
 
     /** A member that is about to stop accuses itself. */

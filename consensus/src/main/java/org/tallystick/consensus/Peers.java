@@ -17,6 +17,7 @@ final class Peers {
     private final Context context;
     private final Patience patience;
     private final Accusations accusations;
+    private final Gaps gaps;
     private final List<Peer> byMember;
     private final List<Peer> others;
     private Standing standing = Standing.CATCHING_UP;
@@ -31,6 +32,8 @@ final class Peers {
 
     /** A quorum has been heard from since then. */
     private long quorumHeardAt = Context.NEVER;
+    /** Since then this node has run, and heard a quorum, without missing a heartbeat. */
+    private long steadySince = Context.NEVER;
 
     /** Bit m is set if more than f members accuse member m. */
     private long widelyAccused;
@@ -42,6 +45,7 @@ final class Peers {
         this.accusations = accusations;
         this.patience = patience;
         this.context = context;
+        gaps = new Gaps(context, patience);
         byMember = IntStream.range(0, context.seat.size()).mapToObj(Peer::new).toList();
         others = byMember.stream().filter(peer -> peer.member != context.self()).toList();
     }
@@ -61,6 +65,8 @@ final class Peers {
     void onHeard(Peer peer) {
         if (!isAlive(peer.member)) {
             peer.loseTouch(context.now);
+        } else if (peer.saysFit && peer.wasBusy()) {
+            gaps.onGap(context.since(peer.heardAt));
         }
         peer.heardAt = context.now;
     }
@@ -105,7 +111,14 @@ final class Peers {
         long silence = patience.silenceMicros();
         boolean isQuorumHeard = context.since(quorumHeardAt) <= silence / 2;
         return context.since(fitAt) <= silence
-                && (!isQuorumHeard || context.since(Math.max(fitAt, awakeSince)) <= silence * 3 / 5);
+                && (!isQuorumHeard || context.since(Math.max(fitAt, awakeSince)) <= silence * 3 / 5)
+                && !hasStoppedDead(peer);
+    }
+
+    /** Goes by the last update, not by the clock: this node may have stalled since, with the peer's messages unread. */
+    private boolean hasStoppedDead(Peer peer) {
+        long since = Math.max(peer.heardAt, Math.max(steadySince, context.currentSince));
+        return updatedAt - since > gaps.allowedMicros() && peer.wasBusy();
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
@@ -157,8 +170,11 @@ final class Peers {
         if (context.since(updatedAt) > 3 * context.tuning.heartbeatMicros()) {
             awakeSince = context.now;
         }
-        updatedAt = context.now;
         quorumHeardAt = highest(context.seat.quorum() - 1, peer -> peer.heardAt);
+        if (context.since(Math.min(updatedAt, quorumHeardAt)) > context.tuning.heartbeatMicros() * 3 / 2) {
+            steadySince = context.now;
+        }
+        updatedAt = context.now;
         patience.onDisksStalled(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
         updateStanding(remembersItsVotes);

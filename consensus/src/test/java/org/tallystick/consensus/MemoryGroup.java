@@ -209,6 +209,8 @@ final class MemoryGroup {
         final List<SliceHeader> passed = new ArrayList<>();
         boolean isUp = true;
         long heldBytes;
+        /** What it sends before then arrives only after. */
+        long holdsBackUntil;
         /** Sees all that the replica sends, and may keep it back. */
         Predicate<PeerMessage> sends = _ -> true;
 
@@ -277,7 +279,9 @@ final class MemoryGroup {
 
         void deliver(int to, PeerMessage message) {
             Host peer = hosts.get(to);
-            peer.later(TRIP_MICROS, () -> peer.replica.onPeerMessage(peer.receive(this, message)));
+            peer.later(
+                    Math.max(0, holdsBackUntil - now) + TRIP_MICROS,
+                    () -> peer.replica.onPeerMessage(peer.receive(this, message)));
         }
 
         @Override

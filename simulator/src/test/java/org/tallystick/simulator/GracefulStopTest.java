@@ -84,8 +84,12 @@ class GracefulStopTest extends Story {
         trade(2 * SECOND);
         slowestMicros = 0;
 
-        member(NORTH_PORT).kill();
-        trade(3 * SECOND);
+        for (Machine machine : exchange.machines()) {
+            machine.kill();
+            trade(SECOND);
+            machine.start();
+            tradeUntil(machine::isVoting);
+        }
 
         assertThat(slowestMicros).isGreaterThan(PROMPT_MICROS);
     }

@@ -1,0 +1,81 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The times here are simulated, so they are the same on any machine. */
+class FailingOverTest {
+    private static final long MILLISECOND = 1_000;
+    private static final int MEMBERS = 7;
+    private static final int LEADER = 2;
+    private static final int PARTITION = 2;
+    private static final int HOME = 3;
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+    private final MemoryGroup.Host home = group.hosts.get(HOME);
+    private long sequence;
+
+    FailingOverTest() {
+        group.createPartitions(MEMBERS);
+    }
+
+    /** Writes to every partition, 25 times a second. */
+    private void trade(long micros) {
+        List<Integer> all = IntStream.rangeClosed(1, MEMBERS).boxed().toList();
+        for (long end = group.now + micros; group.now < end; group.runFor(40 * MILLISECOND)) {
+            group.submit(HOME, 0, sequence++, all, new byte[1]);
+        }
+    }
+
+    private void silenceTheLeaderFor(long micros) {
+        leader.holdsBackUntil = group.now + micros;
+        trade(micros + 1_000 * MILLISECOND);
+    }
+
+    @Test
+    void aBusyLeaderThatFreezesIsReplacedInAThirdOfASecond() {
+        trade(1_000 * MILLISECOND);
+        long height = home.height(PARTITION);
+
+        leader.isUp = false;
+        trade(1);
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) > height)).isLessThan(300 * MILLISECOND);
+    }
+
+    @Test
+    void pausesThatEndWellEarnLongerOnes() {
+        trade(1_000 * MILLISECOND);
+
+        silenceTheLeaderFor(200 * MILLISECOND);
+        silenceTheLeaderFor(350 * MILLISECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void heartbeatsThatThinOutWhenTheWorkEndsAreNoSilence() {
+        for (int burst = 0; burst < 5; burst++) {
+            trade(200 * MILLISECOND);
+            group.runFor((700 + 230 * burst) * MILLISECOND);
+        }
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void twoLiarsThatClaimToBeStoppingDoNotCutAHandOverShort() {
+        group.hosts.get(0).replica.leave();
+        group.hosts.get(1).replica.leave();
+        group.runFor(500 * MILLISECOND);
+
+        group.runUntil(() -> leader.replica.leave() != Leaving.HANDING_OVER);
+
+        assertThat(leader.replica.leave()).isEqualTo(Leaving.HANDED_OVER);
+        assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
+    }
+}
