@@ -15,6 +15,7 @@ import org.tallystick.storage.Store;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 import org.tallystick.storage.journal.Stamp;
@@ -48,7 +49,8 @@ final class JournalSubject implements Subject {
         }
         for (List<JournalRecord> records : MemoryFolder.appends().subList(0, 3)) {
             var body = new ByteWriter();
-            records.forEach(record -> RecordCodec.write(body, record));
+            var codec = new RecordCodec(new PublisherNumbers());
+            records.forEach(record -> codec.write(body, record));
             seeds.add(Subject.choosing(FRAME_BODY, body.toArray()));
         }
         return seeds;

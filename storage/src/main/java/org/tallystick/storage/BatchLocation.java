@@ -1,4 +1,4 @@
 package org.tallystick.storage;
 
-/** Where a batch's byte form lies, unchanged and in one piece. {@code file} is a name in the data folder. */
+/** Where a batch lies: as it travels if it has been sorted, and else packed. {@code file} is a name in the data folder. */
 public record BatchLocation(String file, long position, int length) {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.PackedBatch;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The store on real files and RocksDB. */
 class DataFolderTest {
@@ -107,8 +111,14 @@ class DataFolderTest {
             new Traffic().messages(1, 3).forEach(store::appendAndSync);
             BatchLocation place = store.locate(1, 2).orElseThrow();
             byte[] file = Files.readAllBytes(folder.resolve(place.file()));
-            assertThat(Arrays.copyOfRange(file, (int) place.position(), (int) place.position() + place.length()))
-                    .isEqualTo(store.read(1, 1, 1).orElseThrow().first().encode());
+            byte[] record = Arrays.copyOfRange(
+                    file, (int) place.position(), (int) place.position() + place.length() + Checksums.BYTES);
+            var numbers = new PublisherNumbers();
+            numbers.assign(Samples.publisher(0));
+            assertThat(PackedBatch.lengthOf(record, numbers)).isEqualTo(place.length());
+            assertThat(PackedBatch.unpack(record, record.length, numbers))
+                    .isEqualTo(ByteBuffer.wrap(
+                            store.read(1, 1, 1).orElseThrow().first().encode()));
         }
     }
 

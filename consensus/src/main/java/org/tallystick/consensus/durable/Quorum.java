@@ -3,17 +3,12 @@ package org.tallystick.consensus.durable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Votes;
-import org.tallystick.ledger.roster.Group;
 
 /**
  * The votes of one phase on one bundle. They are kept once, and each leaf's proof is cut from them when needed.
@@ -25,7 +20,7 @@ public record Quorum(
         Bundle bundle,
         List<SignedVote> votes,
         int size,
-        @Nullable Votes common) implements Encodable {
+        @Nullable Votes common) {
     public Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int size) {
         this(phase, bundle, votes, size, supportAll(votes) ? choose(votes, size, 0) : null);
     }
@@ -55,18 +50,5 @@ public record Quorum(
             }
         }
         return Votes.of(chosen);
-    }
-
-    public static Quorum read(ByteReader in) {
-        return new Quorum(
-                in.oneOf(Phase.values()),
-                Bundle.read(in),
-                in.list(Group.MAX_SIZE * Limits.MAX_BUNDLE_LEAVES, SignedVote::read),
-                in.u8());
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-        out.u8(phase.ordinal()).put(bundle).list(votes).u8(size);
     }
 }

@@ -37,7 +37,7 @@ public record Authorship(MerklePath path, Signature signature) implements Encoda
     }
 
     /** Moves past one, making the same checks as {@link #read}. */
-    static void skip(ByteReader in) {
+    public static void skip(ByteReader in) {
         MerklePath.read(in);
         in.skip(Signature.BYTES);
     }

@@ -87,6 +87,11 @@ public final class Slice implements Encodable {
         return sizeBytes;
     }
 
+    /** The end of its byte form, for a store that has a shorter way to write the start. */
+    public void writeAuthorshipAndRecords(ByteWriter out) {
+        out.raw(lead, authorshipAt(), lead.length - authorshipAt()).put(records);
+    }
+
     public static Slice read(ByteReader in) {
         int start = in.position();
         var publisher = PublisherId.read(in);

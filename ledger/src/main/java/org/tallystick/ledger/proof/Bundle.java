@@ -4,15 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.log.Limits;
 
 /** The leaves that one leader proposed together, from many partitions, so that they can share votes. */
-public final class Bundle implements Encodable {
+public final class Bundle {
     /** As they are written. Every partition keeps its last bundle for the sake of its lock, so it is a few objects only. */
     private final byte[] leaves;
 
@@ -46,14 +44,5 @@ public final class Bundle implements Encodable {
 
     public MerklePath pathOf(int index) {
         return tree.path(index);
-    }
-
-    public static Bundle read(ByteReader in) {
-        return new Bundle(in.list(Limits.MAX_BUNDLE_LEAVES, Leaf::read));
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-        out.u32(size()).raw(leaves);
     }
 }

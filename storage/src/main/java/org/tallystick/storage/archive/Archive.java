@@ -18,10 +18,12 @@ import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.JournalRepair;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The history files and their index. Any thread may read; those that change it take turns. */
 public final class Archive {
     private final Disk disk;
+    private final PublisherNumbers publishers;
     private final Spares spares;
     private final KeyValueStore store;
     private final ArchiveIndex index;
@@ -32,11 +34,18 @@ public final class Archive {
     private volatile @Nullable Filing filing;
     private long nextFile;
 
-    private Archive(Disk disk, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping) {
+    private Archive(
+            Disk disk,
+            PublisherNumbers publishers,
+            Spares spares,
+            KeyValueStore store,
+            int fileBytes,
+            Keeping keeping) {
         this.keeping = keeping;
         this.budget = new DiskBudget(keeping.diskBytesPerSecond(), 16L * fileBytes);
         this.fileBytes = fileBytes;
         this.disk = disk;
+        this.publishers = publishers;
         this.spares = spares;
         this.store = store;
         this.index = new ArchiveIndex(store);
@@ -45,9 +54,15 @@ public final class Archive {
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
     public static Archive open(
-            Disk disk, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping, Consumer<String> notes)
+            Disk disk,
+            PublisherNumbers publishers,
+            Spares spares,
+            KeyValueStore store,
+            int fileBytes,
+            Keeping keeping,
+            Consumer<String> notes)
             throws IOException {
-        var archive = new Archive(disk, spares, store, fileBytes, keeping);
+        var archive = new Archive(disk, publishers, spares, store, fileBytes, keeping);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -93,7 +108,7 @@ public final class Archive {
             toCopy.removeIf(done::contains);
         }
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new Filing(disk, spares, journal, nextFile, toCopy, fileBytes);
+            var files = new Filing(disk, spares, journal, publishers, nextFile, toCopy, fileBytes);
             nextFile += files.fileCount();
             filing = files;
             for (HistoryFile file : files.finish()) {
@@ -123,7 +138,7 @@ public final class Archive {
                         entry -> entry.start().skippedTo() == skippedTo && entry.lastHeight() <= head,
                         limit)
                 .stream()
-                .<Block>map(entry -> new ArchivedBlock(disk, entry))
+                .<Block>map(entry -> blockAt(entry))
                 .toList();
     }
 
@@ -141,7 +156,7 @@ public final class Archive {
                 toHeight,
                 bytes,
                 found -> found.start().skippedTo() == skippedTo && found.lastHeight() <= head)) {
-            blocks.add(new ArchivedBlock(disk, entry));
+            blocks.add(blockAt(entry));
             parts.add(new Disk.Part(HistoryFile.NAMES.name(entry.file()), entry.position(), entry.length()));
         }
         if (parts.size() > 1) {
@@ -178,6 +193,10 @@ public final class Archive {
     /** It may be lost, which only makes the scrub repeat itself. */
     public void saveScrubPosition(Encodable position) throws IOException {
         index.saveScrubPosition(position);
+    }
+
+    ArchivedBlock blockAt(BlockEntry entry) {
+        return new ArchivedBlock(disk, publishers, entry);
     }
 
     HistoryFile.Writer newFile() throws IOException {

@@ -15,11 +15,10 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Checksums;
-import org.tallystick.storage.journal.RecordCodec;
-import org.tallystick.storage.journal.Segments;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** A block in a history file: each batch's length, the batches or their places, one certificate and a checksum. */
-record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
+record ArchivedBlock(Disk disk, PublisherNumbers numbers, BlockEntry entry) implements Block {
     static void encode(Piece piece, ByteWriter out) {
         int from = out.size();
         piece.writeWithLengths(out);
@@ -56,10 +55,7 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
             int index = (int) (height - firstHeight());
             int length = lengths(in)[index];
             long place = places(in)[index];
-            return Optional.of(new BatchLocation(
-                    KeptSegments.name(entry.file(), Segments.segmentOf(place)),
-                    Segments.offsetOf(place) + RecordCodec.TYPE_BYTES,
-                    length));
+            return Optional.of(KeptSegments.locate(disk, numbers, entry.file(), place, length));
         }
         ByteBuffer batch = readAll().batches().get((int) (height - firstHeight()));
         return Optional.of(new BatchLocation(file(), (long) entry.position() + batch.position(), batch.remaining()));
@@ -121,6 +117,7 @@ record ArchivedBlock(Disk disk, BlockEntry entry) implements Block {
         if (entry.isScattered()) {
             batches = KeptSegments.read(
                     disk,
+                    numbers,
                     entry.file(),
                     Arrays.copyOfRange(places(in), skipped, lengths.length),
                     Arrays.copyOfRange(lengths, skipped, lengths.length));

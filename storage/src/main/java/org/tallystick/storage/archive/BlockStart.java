@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.storage.journal.VarLongs;
 
 /**
  * What a partition's log added up to just before a block. Every search is a binary search over these, and the state at

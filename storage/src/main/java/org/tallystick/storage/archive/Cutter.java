@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.storage.device.Disk;
 
 /**
  * Cuts blocks that have a trim point inside them. A range that came with one certificate is one block however large it
@@ -22,13 +21,13 @@ final class Cutter {
     /** Suffixes wait on the heap until they are written. */
     private static final int MAX_SUFFIX_BYTES = 64 * Limits.MIB;
 
-    private final Disk disk;
+    private final Archive archive;
     private final ArchiveIndex index;
 
     private record Cut(Inventory.Item item, long afterHeight) {}
 
-    Cutter(Disk disk, ArchiveIndex index) {
-        this.disk = disk;
+    Cutter(Archive archive, ArchiveIndex index) {
+        this.archive = archive;
         this.index = index;
     }
 
@@ -73,9 +72,7 @@ final class Cutter {
         }
         try {
             BlockEntry entry = index.block(file, cut.item()).orElse(null);
-            return entry == null
-                    ? cut.item().length()
-                    : new ArchivedBlock(disk, entry).estimateLengthAfter(cut.afterHeight());
+            return entry == null ? cut.item().length() : archive.blockAt(entry).estimateLengthAfter(cut.afterHeight());
         } catch (IOException | MalformedException damage) {
             return cut.item().length();
         }
@@ -91,7 +88,7 @@ final class Cutter {
                     trimmed.publishersSince(entry.partition(), entry.start().skippedTo());
             return publishers.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new ArchivedBlock(disk, entry).suffixAfter(cut.afterHeight(), publishers.get()));
+                    : Optional.of(archive.blockAt(entry).suffixAfter(cut.afterHeight(), publishers.get()));
         } catch (IOException | MalformedException damage) {
             // Readers and the scrub report it. It must not get a fresh checksum.
             return Optional.empty();

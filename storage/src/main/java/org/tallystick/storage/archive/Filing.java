@@ -12,13 +12,21 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.Spares;
 import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
 final class Filing {
     private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
 
     /** @param fileBytes about the most that a file takes */
-    Filing(Disk disk, Spares spares, Disk.Reader journal, long firstNumber, List<Arrival> arrivals, int fileBytes) {
+    Filing(
+            Disk disk,
+            Spares spares,
+            Disk.Reader journal,
+            PublisherNumbers publishers,
+            long firstNumber,
+            List<Arrival> arrivals,
+            int fileBytes) {
         var byClass = new TreeMap<Integer, List<Arrival>>();
         arrivals.forEach(arrival -> byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
                 .add(arrival));
@@ -36,7 +44,7 @@ final class Filing {
                 files.add(new FutureTask<>(() -> write(
                         new HistoryFile.Writer(disk, fitsSpare ? spares.take(Spares.Kind.HISTORY) : null, number),
                         contents,
-                        new JournalCopier(journal))));
+                        new JournalCopier(journal, publishers))));
             }
         }
     }

@@ -11,11 +11,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.Spares;
-import org.tallystick.storage.journal.Checksums;
-import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.PackedBatch;
+import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -112,24 +113,39 @@ final class KeptSegments {
     }
 
     /** Reads the batches at these places, which count segments from the first that was kept, and checks each. */
-    static List<ByteBuffer> read(Disk disk, long file, long[] places, int[] lengths) throws IOException {
+    static List<ByteBuffer> read(Disk disk, PublisherNumbers publishers, long file, long[] places, int[] lengths)
+            throws IOException {
         var names = new HashMap<Integer, String>();
         var parts = new ArrayList<Disk.Part>(places.length);
         for (int i = 0; i < places.length; i++) {
             String name = names.computeIfAbsent(Segments.segmentOf(places[i]), index -> name(file, index));
-            parts.add(new Disk.Part(name, Segments.offsetOf(places[i]), lengths[i] + RecordCodec.HELD_OVERHEAD_BYTES));
+            parts.add(new Disk.Part(name, Segments.offsetOf(places[i]), PackedBatch.mostBytesFor(lengths[i])));
         }
         if (parts.size() > 1) {
             disk.willRead(parts);
         }
         var batches = new ArrayList<ByteBuffer>(places.length);
-        for (Disk.Part part : parts) {
-            batches.add(readBatch(disk, part));
+        for (int i = 0; i < places.length; i++) {
+            Disk.Part part = parts.get(i);
+            byte[] record = read(disk, part);
+            try {
+                batches.add(PackedBatch.unpack(record, lengths[i], publishers));
+            } catch (MalformedException e) {
+                throw new MalformedException(
+                        e.getMessage() + " in " + disk.describe(part.file()) + ", byte " + part.position());
+            }
         }
         return batches;
     }
 
-    private static ByteBuffer readBatch(Disk disk, Disk.Part part) throws IOException {
+    static BatchLocation locate(Disk disk, PublisherNumbers publishers, long file, long place, int batchBytes)
+            throws IOException {
+        var part = new Disk.Part(
+                name(file, Segments.segmentOf(place)), Segments.offsetOf(place), PackedBatch.mostBytesFor(batchBytes));
+        return new BatchLocation(part.file(), part.position(), PackedBatch.lengthOf(read(disk, part), publishers));
+    }
+
+    private static byte[] read(Disk disk, Disk.Part part) throws IOException {
         byte[] record = new byte[part.length()];
         try {
             disk.read(part.file(), part.position(), ByteBuffer.wrap(record));
@@ -137,10 +153,6 @@ final class KeptSegments {
             MalformedException.require(disk.exists(part.file()), disk.describe(part.file()) + " is missing");
             throw e;
         }
-        if (!Checksums.holds(record, 0, record.length)) {
-            throw new MalformedException(
-                    "the checksum is wrong in " + disk.describe(part.file()) + ", byte " + part.position());
-        }
-        return ByteBuffer.wrap(record, RecordCodec.TYPE_BYTES, record.length - RecordCodec.HELD_OVERHEAD_BYTES);
+        return record;
     }
 }

@@ -40,7 +40,7 @@ final class Reclaimer {
         this.disk = disk;
         this.index = index;
         this.archive = archive;
-        this.cutter = new Cutter(disk, index);
+        this.cutter = new Cutter(archive, index);
     }
 
     /** @param files how many have been written so far */
@@ -179,7 +179,7 @@ final class Reclaimer {
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
-                new ArchivedBlock(disk, block).copyTo(bytes.clear());
+                archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
         }

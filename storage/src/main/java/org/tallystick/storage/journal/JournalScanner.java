@@ -19,9 +19,12 @@ public final class JournalScanner {
 
     private final Disk disk;
     private final long salt;
+    private final PublisherNumbers publishers;
     private final NavigableMap<Integer, Long> sizes;
 
-    public JournalScanner(Disk disk, Stamp stamp) throws IOException {
+    /** @param publishers as of the frame before the one that is asked for */
+    public JournalScanner(Disk disk, Stamp stamp, PublisherNumbers publishers) throws IOException {
+        this.publishers = publishers;
         this.disk = disk;
         this.salt = stamp.salt();
         this.sizes = Segments.sizes(disk);
@@ -97,11 +100,12 @@ public final class JournalScanner {
 
     private Frame decode(FrameHeader header, byte[] body) {
         var in = new ByteReader(body);
+        var codec = new RecordCodec(publishers);
         var records = new ArrayList<JournalRecord>();
         IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
         try {
             while (in.remaining() > 0) {
-                records.add(RecordCodec.read(in, records.isEmpty() ? null : records.getLast()));
+                records.add(codec.read(body, in));
                 bounds.add(FrameHeader.BYTES + in.position());
             }
         } catch (MalformedException e) {

@@ -24,6 +24,7 @@ public final class JournalWriter {
     private final Disk disk;
     private final long salt;
     private final StoreOptions options;
+    private final PublisherNumbers publishers;
     private final byte[] zeros;
     private final SegmentSupply supply;
     private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
@@ -34,11 +35,13 @@ public final class JournalWriter {
     private int usualFrameBytes;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
-    public JournalWriter(Disk disk, Spares spares, Stamp stamp, StoreOptions options, FrameHeader last)
+    public JournalWriter(
+            Disk disk, Spares spares, Stamp stamp, StoreOptions options, PublisherNumbers publishers, FrameHeader last)
             throws IOException {
         this.disk = disk;
         this.salt = stamp.salt();
         this.options = options;
+        this.publishers = publishers;
         this.zeros = new byte[Math.max(options.prewriteBytes() + options.blockBytes(), FrameHeader.BYTES)];
         this.sequence = last.sequence();
         this.segment = Segments.segmentOf(last.end());
@@ -111,8 +114,9 @@ public final class JournalWriter {
         buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
         int[] bounds = new int[records.size() + 1];
         bounds[0] = buffer.size();
+        var codec = new RecordCodec(publishers);
         for (int i = 0; i < records.size(); i++) {
-            RecordCodec.write(buffer, records.get(i), i == 0 ? null : records.get(i - 1));
+            codec.write(buffer, records.get(i));
             bounds[i + 1] = buffer.size();
         }
         int bodyBytes = buffer.size() - FrameHeader.BYTES;

@@ -1,30 +1,27 @@
 package org.tallystick.storage.journal;
 
 import java.io.IOException;
-import java.util.BitSet;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.device.Disk;
 
-/** The byte form of journal records. Those that are read back singly, batches and proofs, end in their own checksum. */
+/**
+ * Writes, or reads, the records of one frame in order. A vote refers to a leaf that the frame has just spelt out. Records
+ * that are read back singly, batches and proofs, refer to no other and end in their own checksum.
+ */
 public final class RecordCodec {
-    public static final int TYPE_BYTES = 1;
-
-    /** How much longer a held batch's record is than the batch. */
-    public static final int HELD_OVERHEAD_BYTES = TYPE_BYTES + Checksums.BYTES;
-
-    private static final int HELD = 1;
     private static final int PROVEN = 2;
     private static final int ADOPTED = 3;
     private static final int PREPARED = 4;
@@ -34,70 +31,96 @@ public final class RecordCodec {
     private static final int WITNESSED = 8;
     private static final int AMNESIA = 9;
     private static final int SKIPPED = 10;
-    private static final int PREPARED_JUST_HELD = 11;
+    private static final int PREPARED_LAST_HELD = 11;
+    private static final int COMMITTED_LAST_LOCKED = 12;
 
-    private RecordCodec() {}
+    private final PublisherNumbers publishers;
+    private @Nullable Batch lastHeld;
+    private @Nullable Bundle lastLocked;
 
-    /** A batch is nearly always prepared as soon as it is held, and then its leaf need not be spelt out. */
-    static void write(ByteWriter out, JournalRecord record, @Nullable JournalRecord previous) {
+    /** Commits come in the bundle's order, so the search for each goes on from the last. */
+    private int nextLocked;
+
+    public RecordCodec(PublisherNumbers publishers) {
+        this.publishers = publishers;
+    }
+
+    public void write(ByteWriter out, JournalRecord record) {
+        // The frequent kinds are outside the switch, which is slow until it has been fully compiled.
         if (record instanceof JournalRecord.Held(Batch batch)) {
-            // Outside the switch, which is slow until it has been fully compiled.
-            writeHeld(out, batch);
-        } else if (record instanceof JournalRecord.Prepared(Leaf leaf)
-                && previous instanceof JournalRecord.Held(Batch batch)
-                && leaf.equals(Leaf.of(leaf.view(), batch))) {
-            out.u8(PREPARED_JUST_HELD).i64(leaf.view());
+            PackedBatch.write(out, batch, publishers);
+        } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
+            writePrepared(out, leaf);
+        } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
+            writeCommitted(out, leaf);
         } else {
-            write(out, record);
+            writeOther(out, record);
+        }
+        remember(record);
+    }
+
+    private void writePrepared(ByteWriter out, Leaf leaf) {
+        if (lastHeld != null && leaf.equals(Leaf.of(leaf.view(), lastHeld))) {
+            VarLongs.write(out.u8(PREPARED_LAST_HELD), leaf.view());
+        } else {
+            out.u8(PREPARED).put(leaf);
         }
     }
 
-    static JournalRecord read(ByteReader in, @Nullable JournalRecord previous) {
-        int type = in.u8();
-        return type == PREPARED_JUST_HELD && previous instanceof JournalRecord.Held(Batch batch)
-                ? new JournalRecord.Prepared(Leaf.of(in.u64(), batch))
-                : read(type, in);
+    private void writeCommitted(ByteWriter out, Leaf leaf) {
+        while (lastLocked != null && nextLocked < lastLocked.size()) {
+            int index = nextLocked++;
+            if (lastLocked.leaf(index).equals(leaf)) {
+                VarLongs.write(out.u8(COMMITTED_LAST_LOCKED), index);
+                return;
+            }
+        }
+        out.u8(COMMITTED).put(leaf);
     }
 
-    private static void writeHeld(ByteWriter out, Batch batch) {
-        int start = out.size();
-        batch.write(out.u8(HELD));
-        Checksums.append(out, start);
-    }
-
-    public static void write(ByteWriter out, JournalRecord record) {
+    private static void writeOther(ByteWriter out, JournalRecord record) {
         int start = out.size();
         switch (record) {
-            case JournalRecord.Held held -> writeHeld(out, held.batch());
-            case JournalRecord.Proven proven ->
-                Checksums.append(
-                        out.u8(PROVEN)
-                                .put(proven.quorum())
-                                .bytes(proven.indexes().toByteArray()),
-                        start);
+            case JournalRecord.Proven proven -> Checksums.append(ProvenCodec.write(out.u8(PROVEN), proven), start);
             case JournalRecord.Adopted adopted ->
                 Checksums.append(out.u8(ADOPTED).put(adopted.proof()), start);
-            case JournalRecord.Prepared prepared -> out.u8(PREPARED).put(prepared.leaf());
-            case JournalRecord.Committed committed -> out.u8(COMMITTED).put(committed.leaf());
             case JournalRecord.View view ->
                 out.u8(VIEW).u32(view.partition()).i64(view.view()).i64(view.askedView());
             case JournalRecord.Skipped skipped -> out.u8(SKIPPED).put(skipped.start());
             case JournalRecord.Counter counter -> out.u8(COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
             case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
+            case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
+                throw new AssertionError();
         }
     }
 
-    /** Reads a record whose bytes have passed a checksum already. */
-    public static JournalRecord read(ByteReader in) {
-        return read(in.u8(), in);
+    private void remember(JournalRecord record) {
+        if (record instanceof JournalRecord.Held(Batch batch)) {
+            lastHeld = batch;
+        } else if (record instanceof JournalRecord.Proven proven
+                && proven.quorum().phase() == Phase.PREPARE) {
+            lastLocked = proven.quorum().bundle();
+            nextLocked = 0;
+        }
     }
 
-    private static JournalRecord read(int type, ByteReader in) {
+    /** Reads the next record from {@code in}, a reader of the whole {@code body}. That has passed a checksum already. */
+    JournalRecord read(byte[] body, ByteReader in) {
+        int start = in.position();
+        int type = in.u8();
         JournalRecord record = switch (type) {
-            case HELD -> new JournalRecord.Held(Batch.read(in));
-            case PROVEN -> readProven(in);
-            case ADOPTED -> new JournalRecord.Adopted(QuorumProof.read(in));
+            case PackedBatch.TYPE -> {
+                var batch = new ByteWriter();
+                in.skip(PackedBatch.unpack(body, start, body.length, publishers, batch) - in.position());
+                yield new JournalRecord.Held(
+                        ByteReader.decode(ByteBuffer.wrap(batch.array(), 0, batch.size()), Batch::read));
+            }
+            case PREPARED_LAST_HELD -> new JournalRecord.Prepared(Leaf.of(VarLongs.read(in), referredTo(lastHeld)));
+            case COMMITTED_LAST_LOCKED -> {
+                Bundle bundle = referredTo(lastLocked);
+                yield new JournalRecord.Committed(bundle.leaf(VarLongs.readUpTo(in, bundle.size() - 1)));
+            }
             case PREPARED -> new JournalRecord.Prepared(Leaf.read(in));
             case COMMITTED -> new JournalRecord.Committed(Leaf.read(in));
             case VIEW -> new JournalRecord.View(in.u32(), in.i64(), in.i64());
@@ -105,25 +128,33 @@ public final class RecordCodec {
             case COUNTER -> new JournalRecord.Counter(in.i64());
             case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case AMNESIA -> new JournalRecord.Amnesia(in.bool());
-            default -> throw new MalformedException("unknown kind of journal record");
+            default -> readProof(type, in);
         };
-        if (type <= ADOPTED) {
-            in.skip(Checksums.BYTES);
-        }
+        remember(record);
         return record;
     }
 
-    /** Reads one batch or proof back, and throws {@link MalformedException} if it is not as it was written. */
-    public static byte[] readBytes(Disk disk, Extent extent) throws IOException {
-        byte[] bytes = Segments.read(disk, extent.position(), extent.length());
-        MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
-        return bytes;
+    private static <T> T referredTo(@Nullable T earlier) {
+        if (earlier == null) {
+            throw new MalformedException("a vote refers to a record that is not there");
+        }
+        return earlier;
     }
 
-    private static JournalRecord readProven(ByteReader in) {
-        Quorum quorum = Quorum.read(in);
-        BitSet indexes = BitSet.valueOf(in.bytes(Limits.MAX_BUNDLE_LEAVES / Byte.SIZE));
-        MalformedException.require(indexes.length() <= quorum.bundle().size(), "a proven leaf is outside its bundle");
-        return new JournalRecord.Proven(quorum, indexes);
+    /** Reads one proof back, and throws {@link MalformedException} if it is not as it was written. */
+    public static JournalRecord readProof(Disk disk, Extent extent) throws IOException {
+        byte[] bytes = Segments.read(disk, extent.position(), extent.length());
+        MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
+        return ByteReader.decode(bytes, in -> readProof(in.u8(), in));
+    }
+
+    private static JournalRecord readProof(int type, ByteReader in) {
+        JournalRecord record = switch (type) {
+            case PROVEN -> ProvenCodec.read(in);
+            case ADOPTED -> new JournalRecord.Adopted(QuorumProof.read(in));
+            default -> throw new MalformedException("unknown kind of journal record");
+        };
+        in.skip(Checksums.BYTES);
+        return record;
     }
 }

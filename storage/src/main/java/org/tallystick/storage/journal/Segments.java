@@ -58,7 +58,7 @@ public final class Segments {
     }
 
     /** Bytes past the file's end read as zeros, which no checksum accepts. */
-    static byte[] read(Disk disk, long position, int length) throws IOException {
+    public static byte[] read(Disk disk, long position, int length) throws IOException {
         byte[] bytes = new byte[length];
         disk.read(fileOf(position), offsetOf(position), ByteBuffer.wrap(bytes));
         return bytes;

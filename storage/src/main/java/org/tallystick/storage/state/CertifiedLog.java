@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.journal.Extent;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** What one partition's certified batches add up to, and those of them that the archive does not have yet. */
 final class CertifiedLog {

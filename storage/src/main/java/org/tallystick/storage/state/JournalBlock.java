@@ -17,7 +17,6 @@ import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.JournalCopier;
 import org.tallystick.storage.archive.Piece;
 import org.tallystick.storage.journal.Extent;
-import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -56,7 +55,7 @@ record JournalBlock(
             batches.add(
                     inMemory != null
                             ? ByteBuffer.wrap(inMemory.encode())
-                            : records.batch(recordOf(height), partition(), height));
+                            : records.batch(field(height, BATCH_POSITION), batchBytes(height), partition(), height));
         }
         QuorumProof certificate = last == lastHeight()
                 ? lastCertificate.cut()
@@ -102,12 +101,10 @@ record JournalBlock(
     }
 
     @Override
-    public Optional<BatchLocation> locate(long height) {
-        long position = field(height, BATCH_POSITION) + RecordCodec.TYPE_BYTES;
+    public Optional<BatchLocation> locate(long height) throws IOException {
         return carried.containsKey(height)
                 ? Optional.empty()
-                : Optional.of(
-                        new BatchLocation(Segments.fileOf(position), Segments.offsetOf(position), batchBytes(height)));
+                : Optional.of(records.locate(field(height, BATCH_POSITION), batchBytes(height)));
     }
 
     private long endWithin(long afterHeight, Room room) {
@@ -123,10 +120,6 @@ record JournalBlock(
             end = certificateLength(height) > 0 ? height : end;
         }
         return end;
-    }
-
-    private Extent recordOf(long height) {
-        return new Extent(field(height, BATCH_POSITION), batchBytes(height) + RecordCodec.HELD_OVERHEAD_BYTES);
     }
 
     private int batchBytes(long height) {

@@ -29,6 +29,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /** The sum of the frames applied so far. Callers hold {@link Memory}'s lock, except to read the volatile fields and a log's trim point. */

@@ -22,6 +22,7 @@ import org.tallystick.storage.archive.TrimPoints;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -51,7 +52,7 @@ public final class Memory implements TrimPoints {
 
     public Memory(Disk disk, Roster roster, int blockBytes, StateImage image) {
         state = new JournalState(roster, blockBytes, image);
-        records = new RecordReader(disk);
+        records = new RecordReader(disk, state.publishers);
         saved = image.lastFrame();
     }
 
@@ -99,6 +100,10 @@ public final class Memory implements TrimPoints {
         } finally {
             lock.unlock();
         }
+    }
+
+    public PublisherNumbers publisherNumbers() {
+        return state.publishers;
     }
 
     /** The journal is not needed up to the end of this frame. */

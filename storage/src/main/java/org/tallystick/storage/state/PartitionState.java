@@ -17,6 +17,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.storage.journal.PublisherNumbers;
 
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {

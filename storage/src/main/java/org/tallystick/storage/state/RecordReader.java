@@ -11,9 +11,12 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.archive.Piece;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.Extent;
+import org.tallystick.storage.journal.PackedBatch;
+import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 
@@ -22,25 +25,35 @@ final class RecordReader {
     private static final int CACHED_PROOFS = 64;
 
     private final Disk disk;
+    private final PublisherNumbers publishers;
 
     /** A reader of many partitions meets the same bundles again, and decoding one hashes all its leaves. */
     private final LinkedHashMap<Extent, JournalRecord> proofs = new LinkedHashMap<>(16, 0.75f, true);
 
-    RecordReader(Disk disk) {
+    RecordReader(Disk disk, PublisherNumbers publishers) {
         this.disk = disk;
+        this.publishers = publishers;
     }
 
-    ByteBuffer batch(Extent extent, int partition, long height) throws IOException {
+    ByteBuffer batch(long position, int batchBytes, int partition, long height) throws IOException {
         try {
-            var batch = ByteBuffer.wrap(
-                    RecordCodec.readBytes(disk, extent),
-                    RecordCodec.TYPE_BYTES,
-                    extent.length() - RecordCodec.HELD_OVERHEAD_BYTES);
+            ByteBuffer batch = PackedBatch.unpack(recordAt(position, batchBytes), batchBytes, publishers);
             Piece.requireBatch(batch, partition, height);
             return batch;
         } catch (MalformedException e) {
-            throw damaged(extent, e);
+            throw damaged(position, e);
         }
+    }
+
+    BatchLocation locate(long position, int batchBytes) throws IOException {
+        return new BatchLocation(
+                Segments.fileOf(position),
+                Segments.offsetOf(position),
+                PackedBatch.lengthOf(recordAt(position, batchBytes), publishers));
+    }
+
+    private byte[] recordAt(long position, int batchBytes) throws IOException {
+        return Segments.read(disk, position, PackedBatch.mostBytesFor(batchBytes));
     }
 
     QuorumProof certificate(Extent extent, ByteBuffer batch) throws IOException {
@@ -60,7 +73,7 @@ final class RecordReader {
             }
             throw new MalformedException("the certificate is for another batch");
         } catch (MalformedException e) {
-            throw damaged(extent, e);
+            throw damaged(extent.position(), e);
         }
     }
 
@@ -71,7 +84,7 @@ final class RecordReader {
                 return cached;
             }
         }
-        JournalRecord record = ByteReader.decode(RecordCodec.readBytes(disk, extent), RecordCodec::read);
+        JournalRecord record = RecordCodec.readProof(disk, extent);
         synchronized (proofs) {
             proofs.put(extent, record);
             if (proofs.size() > CACHED_PROOFS) {
@@ -81,7 +94,7 @@ final class RecordReader {
         return record;
     }
 
-    private MalformedException damaged(Extent extent, MalformedException cause) {
-        return new MalformedException(Segments.describe(disk, extent.position()) + ": " + cause.getMessage());
+    private MalformedException damaged(long position, MalformedException cause) {
+        return new MalformedException(Segments.describe(disk, position) + ": " + cause.getMessage());
     }
 }

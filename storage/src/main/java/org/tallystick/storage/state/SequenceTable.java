@@ -9,7 +9,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.archive.BlockStart;
-import org.tallystick.storage.archive.VarLongs;
+import org.tallystick.storage.journal.VarLongs;
 
 /** Where one partition's publishers stand, a row for each in the order of their first slices. */
 final class SequenceTable {

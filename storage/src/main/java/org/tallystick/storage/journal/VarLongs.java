@@ -1,4 +1,4 @@
-package org.tallystick.storage.archive;
+package org.tallystick.storage.journal;
 
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -26,6 +26,19 @@ public final class VarLongs {
             }
         }
         throw new MalformedException("a number is too long");
+    }
+
+    /** With the bounds of {@link ByteReader#u64}. */
+    static long readU64(ByteReader in) {
+        long value = read(in);
+        MalformedException.require(value >>> 62 == 0, "a number is too large");
+        return value;
+    }
+
+    static int readUpTo(ByteReader in, int most) {
+        long value = read(in);
+        MalformedException.require(value >= 0 && value <= most, "a number is too large");
+        return (int) value;
     }
 
     public static void writeAll(ByteWriter out, long[] values) {

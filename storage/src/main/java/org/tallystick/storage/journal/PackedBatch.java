@@ -1,0 +1,141 @@
+package org.tallystick.storage.journal;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+
+/**
+ * A batch's record in the journal. Most batches hold one message, so what surrounds it is much of what a disk must take:
+ * numbers are written short, and a known publisher by its number. Unpacking hashes nothing.
+ */
+public final class PackedBatch {
+    static final int TYPE = 1;
+
+    /** For the type, the checksum, and a header whose numbers are all at their longest. */
+    private static final int MOST_EXTRA_BYTES = 16;
+
+    private PackedBatch() {}
+
+    /** How much to read, to be sure of having the whole record of a batch of this size. */
+    public static int mostBytesFor(int batchBytes) {
+        return batchBytes + MOST_EXTRA_BYTES;
+    }
+
+    static void write(ByteWriter out, Batch batch, PublisherNumbers publishers) {
+        int start = out.size();
+        writeHeader(out.u8(TYPE), batch.header());
+        int meant = 0;
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader header = slices.get(i).header();
+            int number = publishers.find(header.publisher());
+            VarLongs.write(out, number + 1L);
+            if (number == PublisherNumbers.UNKNOWN) {
+                out.put(header.publisher());
+            } else {
+                meant = mix(meant, header.publisher());
+            }
+            VarLongs.write(out, header.session());
+            VarLongs.write(out, header.firstSequence());
+            slices.get(i).writeAuthorshipAndRecords(out);
+        }
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
+            out.put(checkpoint);
+        }
+        int checksum = Checksums.of(out.array(), start, out.size() - start) ^ meant;
+        out.u16(checksum >>> 16).u16(checksum & 0xffff);
+    }
+
+    private static void writeHeader(ByteWriter out, BatchHeader header) {
+        VarLongs.write(out, header.partition());
+        VarLongs.write(out, header.sliceCount());
+        VarLongs.write(out, header.group());
+        VarLongs.write(out, header.epoch());
+        VarLongs.write(out, header.height());
+        VarLongs.write(out, header.firstOffset());
+        VarLongs.write(out, header.recordCount());
+        VarLongs.write(out, header.timeMillis());
+        VarLongs.write(out, header.governanceHeight());
+        out.put(header.slicesRoot()).put(header.parent());
+    }
+
+    /** The batch, as it travels, from bytes that begin with its record. */
+    public static ByteBuffer unpack(byte[] record, int batchBytes, PublisherNumbers publishers) {
+        var out = new ByteWriter(batchBytes);
+        var _ = unpack(record, 0, record.length, publishers, out);
+        return ByteBuffer.wrap(out.array(), 0, out.size());
+    }
+
+    /** The length of the record that these bytes begin with, up to its checksum. */
+    public static int lengthOf(byte[] record, PublisherNumbers publishers) {
+        return unpack(record, 0, record.length, publishers, new ByteWriter()) - Checksums.BYTES;
+    }
+
+    /**
+     * Writes the batch as it travels, and returns where its record ends.
+     *
+     * @throws MalformedException if it is not as it was packed. What went to {@code out} is then worthless
+     */
+    public static int unpack(byte[] bytes, int from, int to, PublisherNumbers publishers, ByteWriter out) {
+        var in = new ByteReader(bytes, from, to - from);
+        int base = from - in.position();
+        MalformedException.require(in.u8() == TYPE, "no batch lies there");
+        BatchHeader header = readHeader(in);
+        out.put(header);
+        int meant = 0;
+        for (int i = 0; i < header.sliceCount(); i++) {
+            long number = VarLongs.read(in) - 1;
+            PublisherId publisher =
+                    number == PublisherNumbers.UNKNOWN ? PublisherId.read(in) : publishers.named(number);
+            meant = number == PublisherNumbers.UNKNOWN ? meant : mix(meant, publisher);
+            out.put(publisher).u32(header.partition()).i64(VarLongs.read(in)).i64(VarLongs.read(in));
+            int rest = in.position();
+            Authorship.skip(in);
+            in.skip(in.u32());
+            out.raw(bytes, base + rest, in.position() - rest);
+        }
+        if (header.sliceCount() == 0) {
+            out.raw(in.raw(Checkpoint.BYTES));
+        }
+        int checksum = Checksums.of(bytes, from, base + in.position() - from) ^ meant;
+        MalformedException.require((in.u16() << 16 | in.u16()) == checksum, "the checksum is wrong");
+        return base + in.position();
+    }
+
+    private static BatchHeader readHeader(ByteReader in) {
+        int partition = VarLongs.readUpTo(in, Integer.MAX_VALUE);
+        int sliceCount = VarLongs.readUpTo(in, Limits.MAX_BATCH_SLICES);
+        return new BatchHeader(
+                VarLongs.readUpTo(in, 0xffff),
+                VarLongs.readUpTo(in, Integer.MAX_VALUE),
+                partition,
+                VarLongs.read(in),
+                VarLongs.read(in),
+                VarLongs.readUpTo(in, Integer.MAX_VALUE),
+                sliceCount,
+                VarLongs.read(in),
+                VarLongs.read(in),
+                Digest.read(in),
+                Digest.read(in));
+    }
+
+    /**
+     * The checksum covers whom the numbers meant. A node that has lost part of its journal numbers publishers anew, and
+     * what it kept from before must then read as damaged.
+     */
+    private static int mix(int meant, PublisherId publisher) {
+        return 31 * meant + publisher.hashCode();
+    }
+}
