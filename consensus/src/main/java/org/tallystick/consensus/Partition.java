@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
@@ -14,6 +15,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
 
 /** One PBFT instance's state at one replica. The methods that change what it must remember also journal it. */
 final class Partition {
@@ -64,7 +66,10 @@ final class Partition {
     private long askedView;
     private int leader;
     private boolean isStarted;
-    private Lock lock;
+    private final Lock recoveredLock;
+
+    /** Of any later lock. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
+    private @Nullable Supplier<QuorumProof> lockProof;
 
     // The ranks of its lock and of the last leaf that it prepared, as numbers: each further object is a cache miss.
     private long lockView;
@@ -93,7 +98,8 @@ final class Partition {
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);
-        lock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
+        Lock lock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
+        recoveredLock = lock;
         lockView = lock.leaf().view();
         lockHeight = lock.leaf().height();
         Leaf prepared =
@@ -130,7 +136,7 @@ final class Partition {
     }
 
     Lock lock() {
-        return lock;
+        return lockProof == null ? recoveredLock : Lock.of(lockProof.get());
     }
 
     long certifiedHeight() {
@@ -218,7 +224,7 @@ final class Partition {
     /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
     void raiseLock(Lock other) {
         if (other.leaf().outranks(lockView, lockHeight)) {
-            lock = other;
+            lockProof = Objects.requireNonNull(other.proof());
             lockView = other.leaf().view();
             lockHeight = other.leaf().height();
             if (lockView > view) {
@@ -275,8 +281,8 @@ final class Partition {
     }
 
     private void startFromLock() {
-        if (lock.leaf().view() == view) {
-            startFrom(lock.leaf());
+        if (lockView == view) {
+            startFrom(lock().leaf());
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -13,7 +14,7 @@ final class Proofs {
     /** One leaf's own proof takes about as much room as this many leaves of a bundle. */
     private static final int LEAVES_PER_PROOF = 24;
 
-    private record Found(Quorum quorum, BitSet indexes) {}
+    private record Found(Quorum quorum, IntFunction<QuorumProof> proofs, BitSet indexes) {}
 
     private final Round round;
     private final @Nullable Found[] byPhase = new Found[Round.PHASES];
@@ -25,12 +26,13 @@ final class Proofs {
     Supplier<QuorumProof> add(Phase phase, int index) {
         Found entry = byPhase[phase.ordinal()];
         if (entry == null) {
-            entry = new Found(round.quorum(phase), new BitSet(round.slots.length));
+            Quorum quorum = round.quorum(phase);
+            entry = new Found(quorum, quorum.proofs(), new BitSet(round.slots.length));
             byPhase[phase.ordinal()] = entry;
         }
         entry.indexes().set(index);
-        Quorum quorum = entry.quorum();
-        return () -> quorum.proofOf(index);
+        IntFunction<QuorumProof> proofs = entry.proofs();
+        return () -> proofs.apply(index);
     }
 
     void journal(Outbox outbox) {

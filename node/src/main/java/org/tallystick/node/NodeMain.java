@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.node.upkeep.HeapWarmer;
 import org.tallystick.storage.StorageException;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.config.ConfigException;
@@ -38,6 +39,7 @@ public final class NodeMain {
         try {
             NodeConfig config = NodeConfig.read(configFile);
             Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
+            HeapWarmer.start();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, config.handOverLimit()), "shutdown"));
         } catch (ConfigException e) {
             halt(EXIT_MISCONFIGURED, e.getMessage(), null);

@@ -1,9 +1,8 @@
 package org.tallystick.consensus.durable;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -25,30 +24,15 @@ public final class LogSummary implements Encodable {
     /** Of the checkpoints in each such part of the retention, only the last can become the trim point. */
     private static final int MARKS_PER_RETENTION = 32;
 
-    private static final int MAX_MARKS = 1 << 16;
     private static final long NO_MARK = -1;
-
-    /** A checkpoint that may become the trim point. Every record before it was written by about its time. */
-    private record Mark(long timeMillis, Snapshot snapshot) implements Encodable {
-        static Mark read(ByteReader in) {
-            return new Mark(in.u64(), Snapshot.read(in));
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.i64(timeMillis).put(snapshot);
-        }
-    }
 
     private final Accumulator history;
 
-    /** Oldest first. The list is never changed, only replaced, so copies share it. */
-    private List<Mark> marks;
+    private final Marks marks;
 
     /** The first mark's time, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
 
-    private Snapshot start;
     private long totalBytes;
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
     private long unsealedBytes;
@@ -58,15 +42,14 @@ public final class LogSummary implements Encodable {
 
     private LogSummary(
             Accumulator history,
-            List<Mark> marks,
-            Snapshot start,
+            Marks marks,
             long totalBytes,
             long unsealedBytes,
             long unsealedSinceMillis,
             long lastCheckpointMillis) {
         this.history = history;
-        setMarks(marks);
-        this.start = start;
+        this.marks = marks;
+        onMarksChanged();
         this.totalBytes = totalBytes;
         this.unsealedBytes = unsealedBytes;
         this.unsealedSinceMillis = unsealedSinceMillis;
@@ -74,15 +57,14 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary empty(ChainHead genesis) {
-        return new LogSummary(new Accumulator(), List.of(), Snapshot.empty(genesis), 0, 0, 0, 0);
+        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0);
     }
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
     public static LogSummary at(LogStart logStart) {
         return new LogSummary(
                 logStart.history().copy(),
-                List.of(),
-                logStart.snapshot(),
+                new Marks(logStart.snapshot()),
                 logStart.snapshot().totalBytes(),
                 0,
                 0,
@@ -91,12 +73,12 @@ public final class LogSummary implements Encodable {
 
     public LogSummary copy() {
         return new LogSummary(
-                history.copy(), marks, start, totalBytes, unsealedBytes, unsealedSinceMillis, lastCheckpointMillis);
+                history.copy(), marks.copy(), totalBytes, unsealedBytes, unsealedSinceMillis, lastCheckpointMillis);
     }
 
     /** The trim point. */
     public Snapshot start() {
-        return start;
+        return marks.start();
     }
 
     /** The tree over the chain hashes so far. */
@@ -106,7 +88,7 @@ public final class LogSummary implements Encodable {
 
     /** True if the checkpoint that follows this height may yet become the trim point. */
     public boolean mayStartAt(long height) {
-        return marks.stream().anyMatch(mark -> mark.snapshot().height() == height);
+        return IntStream.range(0, marks.count()).anyMatch(mark -> marks.height(mark) == height);
     }
 
     public void add(Batch batch, Retention retention) {
@@ -129,36 +111,30 @@ public final class LogSummary implements Encodable {
             unsealedBytes += batch.sizeBytes();
             return;
         }
-        var kept = new ArrayList<>(marks);
         if (unsealedBytes > 0) {
-            var mark = new Mark(time, checkpoint.here());
-            if (!kept.isEmpty() && isSamePart(kept.getLast(), mark, retention)) {
-                kept.removeLast();
+            if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), retention)) {
+                marks.removeLast();
             }
-            kept.add(mark);
+            marks.add(time, checkpoint.here());
         }
-        if (checkpoint.start().height() > start.height()) {
-            start = checkpoint.start();
-        }
-        while (!kept.isEmpty() && kept.getFirst().snapshot().height() <= start.height()) {
-            kept.removeFirst();
-        }
-        setMarks(kept);
+        marks.trimTo(checkpoint.start());
+        onMarksChanged();
         unsealedBytes = 0;
         unsealedSinceMillis = 0;
         lastCheckpointMillis = time;
     }
 
-    private void setMarks(List<Mark> all) {
-        marks = all;
-        oldestMarkMillis = all.isEmpty() ? NO_MARK : all.getFirst().timeMillis();
+    private void onMarksChanged() {
+        oldestMarkMillis = marks.count() == 0 ? NO_MARK : marks.timeMillis(0);
     }
 
-    private static boolean isSamePart(Mark a, Mark b, Retention retention) {
+    private boolean isInPartOfLastMark(long timeMillis, long bytesSoFar, Retention retention) {
         long millis = retention.millis() / MARKS_PER_RETENTION;
         long bytes = retention.bytes() / MARKS_PER_RETENTION;
-        return a.timeMillis() / millis == b.timeMillis() / millis
-                && a.snapshot().totalBytes() / bytes == b.snapshot().totalBytes() / bytes;
+        int last = marks.count() - 1;
+        return last >= 0
+                && marks.timeMillis(last) / millis == timeMillis / millis
+                && marks.totalBytes(last) / bytes == bytesSoFar / bytes;
     }
 
     /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to seal or to trim. */
@@ -181,14 +157,13 @@ public final class LogSummary implements Encodable {
     /** The one checkpoint that may follow {@code head} with this time. */
     public Checkpoint checkpointAt(long timeMillis, ChainHead head, SequenceTree sequences, Retention retention) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
-        Snapshot trimTo = start;
-        for (Mark mark : marks) {
-            if (timeMillis < expiresAt(mark.timeMillis(), retention)
-                    && totalBytes - mark.snapshot().totalBytes() < retention.bytes()) {
-                break;
-            }
-            trimTo = mark.snapshot();
+        int expired = 0;
+        while (expired < marks.count()
+                && (timeMillis >= expiresAt(marks.timeMillis(expired), retention)
+                        || totalBytes - marks.totalBytes(expired) >= retention.bytes())) {
+            expired++;
         }
+        Snapshot trimTo = expired == 0 ? marks.start() : marks.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();
         return new Checkpoint(here, isAllGone ? here : trimTo);
@@ -200,21 +175,13 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        return new LogSummary(
-                Accumulator.read(in),
-                in.list(MAX_MARKS, Mark::read),
-                Snapshot.read(in),
-                in.u64(),
-                in.u64(),
-                in.u64(),
-                in.u64());
+        return new LogSummary(Accumulator.read(in), Marks.read(in), in.u64(), in.u64(), in.u64(), in.u64());
     }
 
     @Override
     public void write(ByteWriter out) {
         out.put(history)
-                .list(marks)
-                .put(start)
+                .put(marks)
                 .i64(totalBytes)
                 .i64(unsealedBytes)
                 .i64(unsealedSinceMillis)

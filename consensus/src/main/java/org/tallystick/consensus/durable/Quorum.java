@@ -2,6 +2,7 @@ package org.tallystick.consensus.durable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.LeafSet;
@@ -38,6 +39,15 @@ public record Quorum(
     public QuorumProof proofOf(int index) {
         Votes chosen = common != null ? common : choose(votes, size, index);
         return new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), chosen);
+    }
+
+    /** Like {@link #proofOf}, for those who hold on to it: it keeps alive only what the proofs need. */
+    public IntFunction<QuorumProof> proofs() {
+        return common == null ? this::proofOf : proofs(phase, bundle, common);
+    }
+
+    private static IntFunction<QuorumProof> proofs(Phase phase, Bundle bundle, Votes votes) {
+        return index -> new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), votes);
     }
 
     private static Votes choose(List<SignedVote> votes, int size, int index) {

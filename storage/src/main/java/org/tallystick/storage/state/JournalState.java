@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
@@ -113,8 +114,9 @@ final class JournalState {
     }
 
     private void prove(Quorum quorum, BitSet indexes, Extent record) {
+        IntFunction<QuorumProof> proofs = quorum.proofs();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            prove(quorum.phase(), quorum.bundle().leaf(index), new LockProof(quorum, index), record);
+            prove(quorum.phase(), quorum.bundle().leaf(index), new LockProof(proofs, index), record);
         }
     }
 
