@@ -34,10 +34,13 @@ final class Housekeeping {
     /** Expired files are kept for reuse only if the next checkpoint is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
+    private static final int JOURNAL_PER_COST = 20;
+    private static final int THRIFTY_SECONDS = 10;
+
     // Shares of the largest backlog. Background writes stop giving way, then pressure begins, and then it is complete.
-    private static final double HURRY_FROM = 0.5;
-    private static final double PRESSURE_FROM = 0.6;
-    private static final double PRESSURE_TO = 0.8;
+    private static final double HURRY_FROM = 0.6;
+    private static final double PRESSURE_FROM = 0.7;
+    private static final double PRESSURE_TO = 0.85;
 
     private final Disk disk;
     private final StoreOptions options;
@@ -112,9 +115,8 @@ final class Housekeeping {
 
     void scheduleWhatIsDue() {
         applying.scheduleIfBehindBy(APPLYING_DUE_BYTES);
-        // A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer.
         boolean isTight = archive.isDiskTight();
-        long dueBytes = options.checkpointBytes() * (isTight && hasRoom ? 3L : 2L) / 2;
+        long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.checkpointBytes();
         checkpointing.scheduleIfBehindBy(dueBytes);
         boolean isUrgent = unsavedShare() >= HURRY_FROM;
         disk.hurry(isUrgent);
@@ -122,6 +124,16 @@ final class Housekeeping {
             helpers.forEach(helper -> helper.scheduleIfBehindBy(options.checkpointBytes() / 16));
         }
         reclaiming.scheduleIfBehindBy(options.checkpointBytes() / 8);
+    }
+
+    /**
+     * A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer. The price is a
+     * longer replay at a restart, which is why they are not put off for more than some seconds.
+     */
+    private long thriftyDueBytes() {
+        long wanted = Math.min(
+                JOURNAL_PER_COST * memory.checkpointCostBytes(), THRIFTY_SECONDS * archive.journalBytesPerSecond());
+        return Math.clamp(wanted, options.checkpointBytes(), options.checkpointBytes() * 5L / 2);
     }
 
     double pressure() {

@@ -51,7 +51,7 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
 
     /** The most journal that may wait for a checkpoint, and so that a restart replays. Archiving it may take as much room again. */
     long maxUnsavedBytes(boolean hasRoom) {
-        return (hasRoom ? 5L : 2L) * checkpointBytes;
+        return (hasRoom ? 6L : 2L) * checkpointBytes;
     }
 
     /** What the journal needs while checkpoints keep up. */
@@ -59,9 +59,9 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         return 2 * Math.ceilDiv(checkpointBytes, segmentBytes) + 2;
     }
 
-    /** What one checkpoint can write. */
+    /** What one checkpoint can write or keep. */
     long spareBytes() {
-        return 2L * checkpointBytes;
+        return 3L * checkpointBytes;
     }
 
     /** Enough to archive a full journal, or to move the remains of a history file, after no more batches are taken. */

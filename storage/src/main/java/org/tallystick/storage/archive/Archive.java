@@ -172,6 +172,11 @@ public final class Archive {
         reclaimer.sortNext(trimmed, budget);
     }
 
+    /** It rises quickly and falls slowly. */
+    public long journalBytesPerSecond() {
+        return budget.journalBytesPerSecond();
+    }
+
     public boolean isDiskTight() {
         return budget.isTight();
     }

@@ -80,7 +80,7 @@ public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, 
         return of(batches.isEmpty() ? parent : batches.getLast().head(), skippedTo, tree, entries, publishers);
     }
 
-    static BlockStart read(ByteReader in) {
+    public static BlockStart read(ByteReader in) {
         return new BlockStart(
                 ChainHead.read(in),
                 VarLongs.read(in),

@@ -4,7 +4,7 @@ package org.tallystick.storage.archive;
 final class DiskBudget {
     private final long bytesPerSecond;
     private final long maxSavedBytes;
-    private long journalBytesPerSecond;
+    private volatile long journalBytesPerSecond;
     private long savedBytes;
     private volatile boolean isTight;
 
@@ -22,6 +22,10 @@ final class DiskBudget {
         isTight = isStrained || 2 * journalBytesPerSecond > bytesPerSecond;
         long earned = Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
         savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + earned);
+    }
+
+    long journalBytesPerSecond() {
+        return journalBytesPerSecond;
     }
 
     /** True if what comes in cannot be written twice. */

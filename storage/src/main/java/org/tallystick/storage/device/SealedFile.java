@@ -91,10 +91,13 @@ public final class SealedFile {
     }
 
     public void appendToFooter(Encodable next) throws IOException {
-        part.clear().put(next);
-        footerChecksum.update(part.array(), 0, part.size());
-        footerBytes += part.size();
-        append(part);
+        appendBytesToFooter(part.clear().put(next));
+    }
+
+    public void appendBytesToFooter(ByteWriter bytes) throws IOException {
+        footerChecksum.update(bytes.array(), 0, bytes.size());
+        footerBytes += bytes.size();
+        append(bytes);
     }
 
     public void seal() throws IOException {

@@ -19,7 +19,7 @@ public final class JournalWriter {
     private static final int MIN_FRAMES_PER_PREWRITE = 8;
 
     /** An offset must fit an int. Only an executor that has stopped lets a segment get this long. */
-    private static final int MAX_SEGMENT_BYTES = 3 << 29;
+    private static final int MAX_SEGMENT_BYTES = 7 << 28;
 
     private final Disk disk;
     private final long salt;

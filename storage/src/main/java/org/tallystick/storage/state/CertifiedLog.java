@@ -26,7 +26,7 @@ final class CertifiedLog {
     /** Oldest first. */
     private final List<GrowingBlock> recent = new ArrayList<>(2);
 
-    /** As of the last checkpoint or jump, so its head is out of date. */
+    /** As of the last checkpoint or jump. Its head means nothing. */
     private LogBounds trim;
 
     private volatile long startHeight;
@@ -37,30 +37,25 @@ final class CertifiedLog {
     private SequenceTable sequences;
     private @Nullable GrowingBlock open;
 
-    /** @param sequences a packed {@link SequenceTable} */
-    record Image(LogBounds bounds, LogSummary summary, byte[] sequences) implements Encodable {
+    record Image(LogBounds bounds, LogSummary summary, SequenceTable sequences) implements Encodable {
         static Image empty(ChainHead genesis) {
-            return new Image(
-                    LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable().pack(new ByteWriter(4)));
+            return new Image(LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable());
         }
 
         static Image read(ByteReader in, int publishers) {
-            return new Image(
-                    LogBounds.read(in),
-                    LogSummary.read(in),
-                    SequenceTable.read(in, publishers).pack(new ByteWriter()));
+            return new Image(LogBounds.read(in), LogSummary.read(in), SequenceTable.read(in, publishers));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.put(bounds).put(summary).raw(sequences);
+            out.put(bounds).put(summary).put(sequences);
         }
     }
 
     CertifiedLog(Image image) {
         setBounds(image.bounds());
         summary = image.summary();
-        sequences = SequenceTable.read(new ByteReader(image.sequences()), Integer.MAX_VALUE);
+        sequences = image.sequences();
     }
 
     /** The one method that needs no lock. */
@@ -81,7 +76,7 @@ final class CertifiedLog {
     }
 
     private void setBounds(LogBounds bounds) {
-        trim = bounds;
+        trim = bounds.withHead(bounds.start());
         startHeight = bounds.start().height();
         head = bounds.head();
         height = head.height();
@@ -157,7 +152,7 @@ final class CertifiedLog {
     }
 
     /** Closes the recent blocks, and passes on those that are not trimmed already. */
-    Image takeImage(List<GrowingBlock> toArchive, ByteWriter scratch) {
+    Image takeImage(List<GrowingBlock> toArchive) {
         LogBounds bounds = bounds();
         for (GrowingBlock block : recent) {
             if (block.lastHeight() > bounds.start().height()) {
@@ -165,7 +160,7 @@ final class CertifiedLog {
             }
         }
         open = null;
-        return new Image(bounds, summary.copy(), sequences.pack(scratch));
+        return new Image(bounds, summary, sequences);
     }
 
     void onArchivedUpTo(long archived) {

@@ -3,6 +3,7 @@ package org.tallystick.storage.state;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -12,7 +13,9 @@ import org.tallystick.storage.journal.Extent;
 
 /** Gathers a partition's newest certified batches while they lie scattered in the journal. */
 final class GrowingBlock {
-    private final BlockStart start;
+    /** A {@link BlockStart} in its byte form: one small object to outlive a collection, in place of seven. */
+    private final byte[] start;
+
     private final long parentHeight;
     private final long targetBytes;
     private Map<Long, Batch> carried = Map.of();
@@ -24,7 +27,7 @@ final class GrowingBlock {
     private LockProof certificate;
 
     GrowingBlock(BlockStart start, long targetBytes, LockProof certificate) {
-        this.start = start;
+        this.start = start.encode();
         this.parentHeight = start.parent().height();
         this.targetBytes = targetBytes;
         this.certificate = certificate;
@@ -62,7 +65,7 @@ final class GrowingBlock {
 
     /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the checkpoint. */
     void close() {
-        var _ = certificate.cut();
+        certificate.pack();
     }
 
     boolean holds(long height) {
@@ -75,10 +78,12 @@ final class GrowingBlock {
 
     /** The block as it is now, for use outside the state's lock. */
     JournalBlock view(RecordReader records) {
-        return new JournalBlock(records, start, places, count, Map.copyOf(carried), certificate);
+        return new JournalBlock(
+                records, ByteReader.decode(start, BlockStart::read), places, count, Map.copyOf(carried), certificate);
     }
 
     Arrival arrival(RecordReader records, Retention retention) {
-        return new Arrival(start, count, (int) batchBytes, lastTimeMillis, retention, view(records));
+        JournalBlock block = view(records);
+        return new Arrival(block.start(), count, (int) batchBytes, lastTimeMillis, retention, block);
     }
 }

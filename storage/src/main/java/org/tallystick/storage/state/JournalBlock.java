@@ -75,7 +75,7 @@ record JournalBlock(
         for (int i = 0; i < count; i++) {
             out.i64(places[i * FIELDS + BATCH_POSITION] - Segments.position(firstSegment, 0));
         }
-        out.put(lastCertificate.cut());
+        out.put(lastCertificate);
     }
 
     private void writeLengths(ByteWriter out) {
@@ -97,7 +97,7 @@ record JournalBlock(
                 journal.copy(position, batchBytes(height), partition(), height, out);
             }
         }
-        out.put(lastCertificate.cut());
+        out.put(lastCertificate);
     }
 
     @Override

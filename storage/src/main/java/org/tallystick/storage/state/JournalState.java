@@ -84,9 +84,9 @@ final class JournalState {
             if (record instanceof JournalRecord.Held(Batch batch)) {
                 partition(batch.partition()).hold(batch, frame.positionOf(i));
             } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
-                partition(leaf.partition()).prepared = leaf;
+                partition(leaf.partition()).prepared.set(leaf);
             } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
-                partition(leaf.partition()).committed = leaf;
+                partition(leaf.partition()).committed.set(leaf);
             } else {
                 apply(record, frame.extentOf(i));
             }
@@ -188,14 +188,21 @@ final class JournalState {
         return known;
     }
 
-    /** It takes a few microseconds for each partition. Most of the encoding is left for later, outside the lock. */
-    StateImage takeImage(BiConsumer<GrowingBlock, Retention> toArchive) {
-        var images = new ArrayList<PartitionImage>(partitions.size());
+    /**
+     * It takes a few microseconds for each partition.
+     *
+     * @param buffer takes the partitions' byte form, which costs less than copies of them would
+     */
+    TakenImage takeImage(ByteWriter buffer, BiConsumer<GrowingBlock, Retention> toArchive) {
+        List<PartitionState> all = inOrder();
+        long[] heights = new long[all.size()];
         var blocks = new ArrayList<GrowingBlock>();
-        var scratch = new ByteWriter();
         long keptFrom = Segments.position(Segments.segmentOf(lastFrame.position()), 0);
-        for (PartitionState partition : inOrder()) {
-            images.add(partition.takeImage(blocks, keptFrom, scratch));
+        buffer.clear().u32(all.size());
+        for (int i = 0; i < all.size(); i++) {
+            PartitionState partition = all.get(i);
+            buffer.put(partition.takeImage(blocks, keptFrom));
+            heights[i] = partition.log.height();
             for (GrowingBlock block : blocks) {
                 toArchive.accept(block, catalog.retentionOf(partition.id));
             }
@@ -203,7 +210,7 @@ final class JournalState {
         }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
-        return new StateImage(header, publishers.all(), List.copyOf(governance), images);
+        return new TakenImage(header, publishers.all(), List.copyOf(governance), buffer, all, heights);
     }
 
     private List<PartitionState> inOrder() {

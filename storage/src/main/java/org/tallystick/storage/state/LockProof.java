@@ -3,13 +3,16 @@ package org.tallystick.storage.state;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.proof.QuorumProof;
 
-/** A partition's lock. Most are replaced before anyone asks for their proof, so it is cut only on demand. */
-final class LockProof {
+/** A lock or certificate. Most are replaced before anyone asks for their proof, so it is cut only on demand. Thread-safe. */
+final class LockProof implements Encodable {
     private final int index;
     private @Nullable IntFunction<QuorumProof> quorum;
-    private @Nullable QuorumProof proof;
+    private byte @Nullable [] packed;
 
     LockProof(IntFunction<QuorumProof> quorum, int index) {
         this.quorum = quorum;
@@ -17,16 +20,29 @@ final class LockProof {
     }
 
     LockProof(QuorumProof proof) {
-        this.proof = proof;
-        this.index = 0;
+        this(_ -> proof, 0);
     }
 
-    /** Also lets go of the bundle, which an idle partition would otherwise keep in memory for ever. */
     synchronized QuorumProof cut() {
+        return quorum != null
+                ? quorum.apply(index)
+                : ByteReader.decode(Objects.requireNonNull(packed), QuorumProof::read);
+    }
+
+    /** For one that will stay a while: it lets go of the bundle, and keeps a single array. */
+    synchronized void pack() {
         if (quorum != null) {
-            proof = quorum.apply(index);
+            packed = cut().encode();
             quorum = null;
         }
-        return Objects.requireNonNull(proof);
+    }
+
+    @Override
+    public synchronized void write(ByteWriter out) {
+        if (packed != null) {
+            out.raw(packed);
+        } else {
+            out.put(cut());
+        }
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Roster;
@@ -32,6 +33,9 @@ import org.tallystick.storage.journal.Segments;
 public final class Memory implements TrimPoints {
     private static final int QUICK_FRAMES = 2;
 
+    /** A block's certificate, and its entries in a directory and the index. */
+    private static final int BLOCK_COST_BYTES = 2048;
+
     private final JournalState state;
     private final RecordReader records;
     private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
@@ -41,6 +45,8 @@ public final class Memory implements TrimPoints {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Object checkpointing = new Object();
+    private final ByteWriter imageBuffer = new ByteWriter();
+    private volatile long checkpointCostBytes = Integer.MAX_VALUE;
     private volatile FrameHeader saved;
     private boolean isSaveUnfinished;
 
@@ -111,6 +117,11 @@ public final class Memory implements TrimPoints {
         return saved;
     }
 
+    /** About what the last checkpoint wrote besides batches, or a lot if there has been none. */
+    public long checkpointCostBytes() {
+        return checkpointCostBytes;
+    }
+
     /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
     public void checkpoint(Archive archive, StateFiles files) throws IOException {
         synchronized (checkpointing) {
@@ -119,14 +130,15 @@ public final class Memory implements TrimPoints {
             }
             catchUp();
             var arrivals = new ArrayList<Arrival>();
-            StateImage image;
+            TakenImage image;
             JournalSpan span;
             lock.lock();
             try {
                 if (state.lastFrame().equals(saved)) {
                     return;
                 }
-                image = state.takeImage((block, retention) -> arrivals.add(block.arrival(records, retention)));
+                image = state.takeImage(
+                        imageBuffer, (block, retention) -> arrivals.add(block.arrival(records, retention)));
                 span = new JournalSpan(
                         Segments.segmentOf(saved.end()),
                         Segments.segmentOf(image.lastFrame().position()),
@@ -142,15 +154,12 @@ public final class Memory implements TrimPoints {
             isSaveUnfinished = false;
             lock.lock();
             try {
-                for (PartitionImage partition : image.partitions) {
-                    partitionOf(partition.partition())
-                            .log
-                            .onArchivedUpTo(partition.log().bounds().head().height());
-                }
+                image.onArchived();
             } finally {
                 lock.unlock();
             }
             saved = image.lastFrame();
+            checkpointCostBytes = imageBuffer.size() + (long) arrivals.size() * BLOCK_COST_BYTES;
         }
     }
 

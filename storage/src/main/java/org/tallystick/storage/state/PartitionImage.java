@@ -42,6 +42,6 @@ record PartitionImage(
     @Override
     public void write(ByteWriter out) {
         out.i64(view).i64(askedView).optional(prepared).optional(committed);
-        out.optional(lock == null ? null : lock.cut()).list(held).put(log);
+        out.optional(lock).list(held).put(log);
     }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.SequenceState;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -26,13 +25,11 @@ final class PartitionState {
     long view;
     long askedView;
 
-    @Nullable
-    Leaf prepared;
-
-    @Nullable
-    Leaf committed;
+    final LastLeaf prepared;
+    final LastLeaf committed;
 
     private @Nullable LockProof lock;
+    private boolean wasLockSaved;
     // The lock's rank is here as well, so that comparing with it touches no other object.
     private long lockView = Long.MIN_VALUE;
     private long lockHeight;
@@ -45,8 +42,8 @@ final class PartitionState {
         log = new CertifiedLog(image.log());
         view = image.view();
         askedView = image.askedView();
-        prepared = image.prepared();
-        committed = image.committed();
+        prepared = new LastLeaf(image.prepared());
+        committed = new LastLeaf(image.committed());
         if (image.lock() != null) {
             offerLock(image.lock().cut().leaf(), image.lock());
         }
@@ -67,6 +64,7 @@ final class PartitionState {
     void offerLock(Leaf leaf, LockProof proof) {
         if (leaf.view() != lockView ? leaf.view() > lockView : leaf.height() > lockHeight) {
             lock = proof;
+            wasLockSaved = false;
             lockView = leaf.view();
             lockHeight = leaf.height();
         }
@@ -154,13 +152,19 @@ final class PartitionState {
         }
     }
 
-    /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved */
-    PartitionImage takeImage(List<GrowingBlock> toArchive, long keptFrom, ByteWriter scratch) {
+    /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved
+     * @return it shares this state, so encode it before the lock is let go */
+    PartitionImage takeImage(List<GrowingBlock> toArchive, long keptFrom) {
         for (HeldBatch link = newest; link != null; link = link.older) {
             link.position = link.position < keptFrom ? HeldBatch.NOWHERE : link.position;
         }
+        if (lock != null && wasLockSaved) {
+            // Or an idle partition would keep a whole bundle for ever.
+            lock.pack();
+        }
+        wasLockSaved = true;
         return new PartitionImage(
-                view, askedView, prepared, committed, lock, heldBatches(), log.takeImage(toArchive, scratch));
+                view, askedView, prepared.get(), committed.get(), lock, heldBatches(), log.takeImage(toArchive));
     }
 
     RecoveredPartition recovered(PublisherNumbers publishers) {
@@ -178,8 +182,8 @@ final class PartitionState {
                 isEmpty ? null : head,
                 sequences,
                 heldBatches(),
-                prepared,
-                committed,
+                prepared.get(),
+                committed.get(),
                 lock == null ? null : lock.cut(),
                 isEmpty ? null : log.summary().copy());
     }

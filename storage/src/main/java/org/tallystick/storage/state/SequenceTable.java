@@ -1,10 +1,10 @@
 package org.tallystick.storage.state;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.ChainHead;
@@ -12,7 +12,7 @@ import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.journal.VarLongs;
 
 /** Where one partition's publishers stand, a row for each in the order of their first slices. */
-final class SequenceTable {
+final class SequenceTable implements Encodable {
     private static final int PUBLISHER = 0;
     private static final int SESSION = 1;
     private static final int NEXT_SEQUENCE = 2;
@@ -24,9 +24,6 @@ final class SequenceTable {
 
     /** Open addressing by publisher's number. A slot holds a row plus one, and at least half are empty. */
     private int[] slots = new int[2];
-
-    /** Its byte form, until it next changes. */
-    private byte @Nullable [] packed;
 
     int rows() {
         return rows;
@@ -50,7 +47,6 @@ final class SequenceTable {
     }
 
     void put(int publisher, long session, long nextSequence, long lastHeight) {
-        packed = null;
         int row = rowOf(publisher);
         int at = (row < 0 ? addRow(publisher) : row) * FIELDS;
         fields[at + SESSION] = session;
@@ -105,12 +101,8 @@ final class SequenceTable {
         return table;
     }
 
-    /** What {@link #read} takes. It is a sixth of the table's size, and so the cheapest copy to keep during a checkpoint. */
-    byte[] pack(ByteWriter scratch) {
-        if (packed == null) {
-            VarLongs.writeAll(scratch.clear(), fields, rows * FIELDS);
-            packed = scratch.toArray();
-        }
-        return packed;
+    @Override
+    public void write(ByteWriter out) {
+        VarLongs.writeAll(out, fields, rows * FIELDS);
     }
 }

@@ -57,7 +57,7 @@ public final class StateFiles {
         damaged.clear();
     }
 
-    void save(StateImage image) throws IOException {
+    void save(TakenImage image) throws IOException {
         var file = new SealedFile(disk, NAMES.name(image.lastFrame().sequence()), spares.take(Spares.Kind.STATE));
         image.writeTo(file);
         file.seal();

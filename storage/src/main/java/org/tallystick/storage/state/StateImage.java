@@ -1,6 +1,5 @@
 package org.tallystick.storage.state;
 
-import java.io.IOException;
 import java.util.List;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -9,7 +8,6 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.storage.device.SealedFile;
 import org.tallystick.storage.journal.FrameHeader;
 
 /** All that the journal added up to after one frame: the contents of a state file. */
@@ -67,15 +65,5 @@ public final class StateImage {
                 publishers,
                 in.list(Integer.MAX_VALUE, Batch::read),
                 in.list(Integer.MAX_VALUE, _ -> PartitionImage.read(in, publishers.size())));
-    }
-
-    void writeTo(SealedFile file) throws IOException {
-        file.appendToFooter(header);
-        for (List<? extends Encodable> list : List.of(publishers, governance, partitions)) {
-            file.appendToFooter(out -> out.u32(list.size()));
-            for (Encodable item : list) {
-                file.appendToFooter(item);
-            }
-        }
     }
 }
