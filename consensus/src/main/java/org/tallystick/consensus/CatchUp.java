@@ -129,6 +129,11 @@ final class CatchUp {
         return ahead > context.seat.maxFaulty();
     }
 
+    /** True while this replica is catching up with peers that are moving on without it. */
+    boolean isChasing() {
+        return pace.isBehind() && pace.isLive();
+    }
+
     long bytesFetched() {
         return bytesFetched;
     }

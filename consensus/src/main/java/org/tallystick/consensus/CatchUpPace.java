@@ -58,7 +58,7 @@ final class CatchUpPace {
     }
 
     /** Liars alone cannot make it seem so. */
-    private boolean isLive() {
+    boolean isLive() {
         int advancing = 0;
         for (long at : progressAt) {
             advancing += context.since(at) < LIVE_MICROS ? 1 : 0;

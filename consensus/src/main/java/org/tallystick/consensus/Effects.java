@@ -21,6 +21,14 @@ public interface Effects {
     void broadcast(PeerMessage message);
 
     /**
+     * Until the next call, proposals and envelopes for these members had better be dropped than queued. A node that wakes
+     * to a heap of stale ones works through it flat out, whereas catching up is paced, and needs one proof for many batches.
+     *
+     * @param members bit m is set if member m has gone silent, and a quorum is going on without it
+     */
+    void absent(long members);
+
+    /**
      * Asks this member's node in the parent group for more of the governance log. The answer goes to {@link
      * Replica#onGovernance}. Either may be dropped. Never called in group 0.
      */

@@ -41,6 +41,8 @@ final class Peers {
     /** Bit m is set if member m was unfit at the last update, and this node was in a position to tell. */
     private long unfit;
 
+    private long absent;
+
     Peers(Context context, Patience patience, Accusations accusations) {
         this.accusations = accusations;
         this.patience = patience;
@@ -180,9 +182,15 @@ final class Peers {
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();
+        long absentBefore = absent;
+        absent = 0;
         unfit = 0;
         for (int member = 0; member < byMember.size() && standing == Standing.CURRENT; member++) {
             unfit |= isFit(member) ? 0 : 1L << member;
+            absent |= isAlive(member) ? 0 : 1L << member;
+        }
+        if (absent != absentBefore) {
+            context.effects.absent(absent);
         }
     }
 

@@ -288,7 +288,7 @@ public final class Replica {
             nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();
             heartbeats.send();
             checkpoints.tick();
-            rounds.expire(context.now);
+            rounds.expire(context.now, catchUp.isChasing());
             rounds.forEach(viewStarts::askForMissedStarts);
             if (follower != null) {
                 follower.step();

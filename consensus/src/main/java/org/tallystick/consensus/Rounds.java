@@ -28,6 +28,7 @@ final class Rounds {
     private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
     private static final int REMEMBERED_ROUNDS = 1 << 14;
     private static final long LIFETIME_MICROS = 30_000_000;
+    private static final long LIFETIME_FAR_BEHIND_MICROS = 1_000_000;
 
     private record EarlyVote(Phase phase, SignedVote vote) {}
 
@@ -118,9 +119,11 @@ final class Rounds {
         return share.bytes < MAX_BYTES_TO_PROPOSE && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
     }
 
-    void expire(long now) {
+    /** @param isFarBehind then most leaves lack their parents, and will come again with them from a peer's history */
+    void expire(long now, boolean isFarBehind) {
+        long lifetime = isFarBehind ? LIFETIME_FAR_BEHIND_MICROS : LIFETIME_MICROS;
         for (Share share : shares) {
-            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > LIFETIME_MICROS) {
+            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > lifetime) {
                 share.rounds.getFirst().forEachOpenSlot(this::close);
             }
         }

@@ -32,6 +32,9 @@ abstract class TestHost implements Effects {
     }
 
     @Override
+    public void absent(long members) {}
+
+    @Override
     public void broadcast(PeerMessage message) {
         peers().forEach(to -> send(to, message));
     }

@@ -161,7 +161,7 @@ public final class Node implements AutoCloseable {
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(self, peers, parents, disk, peerReads, serving);
+        var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
         gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
 

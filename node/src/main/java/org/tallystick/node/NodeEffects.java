@@ -7,6 +7,7 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
@@ -17,7 +18,7 @@ import org.tallystick.transport.Identity;
 
 /** Sends each of the replica's effects to the part that carries it out. */
 record NodeEffects(
-        Identity self, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+        Identity self, OutboundPeers links, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 
@@ -29,6 +30,11 @@ record NodeEffects(
     @Override
     public void broadcast(PeerMessage message) {
         peers.broadcast(message);
+    }
+
+    @Override
+    public void absent(long members) {
+        links.setAbsent(members);
     }
 
     @Override

@@ -20,6 +20,11 @@ public sealed interface PeerMessage extends Encodable
                 Doubt {
     Lane lane();
 
+    /** True if it is of use only to a member that is keeping up. */
+    default boolean isPerishable() {
+        return this instanceof Proposal || this instanceof Envelope;
+    }
+
     /** Reads and hashes a message. It proves nothing yet: that is the inspector's work. */
     static PeerMessage read(ByteReader in) {
         return switch (in.u8()) {

@@ -44,6 +44,7 @@ public final class OutboundPeers implements PeerSender {
     private final List<Route> routes = new ArrayList<>();
     private final LongAdder bytesSent;
     private final LongAdder dropped;
+    private volatile long absent;
 
     public OutboundPeers(Seat seat, Identity self, PeerLoops loops, Directory directory, Statistics statistics) {
         bytesSent = statistics.counter("peers.bytes-sent");
@@ -88,6 +89,11 @@ public final class OutboundPeers implements PeerSender {
         routes.forEach(route -> route.outlets.values().forEach(Outlet::hangUp));
     }
 
+    /** See {@link org.tallystick.consensus.Effects#absent}. */
+    public void setAbsent(long members) {
+        absent = members;
+    }
+
     /** The peer has connected to this node, so it is worth connecting to it now. */
     void onHeardFrom(int member, Lane lane) {
         Objects.requireNonNull(routes.get(lane.ordinal()).outlets.get(member)).hurry();
@@ -104,11 +110,12 @@ public final class OutboundPeers implements PeerSender {
         route.loop.execute(() -> {
             route.unencoded.decrementAndGet();
             Frame frame = Frame.of(message);
-            if (member == EVERYONE) {
-                route.outlets.values().forEach(outlet -> write(outlet, frame));
-            } else {
-                write(route.outlets.get(member), frame);
-            }
+            long skipped = message.isPerishable() ? absent : 0;
+            route.outlets.forEach((peer, outlet) -> {
+                if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
+                    write(outlet, frame);
+                }
+            });
         });
     }
 
@@ -117,8 +124,8 @@ public final class OutboundPeers implements PeerSender {
         send(EVERYONE, message);
     }
 
-    private void write(@Nullable Outlet outlet, Frame frame) {
-        if (outlet != null && outlet.send(frame)) {
+    private void write(Outlet outlet, Frame frame) {
+        if (outlet.send(frame)) {
             bytesSent.add(frame.sizeBytes());
         } else {
             dropped.increment();

@@ -79,6 +79,7 @@ final class NodeProcess implements ServingEffects {
     private int groupsKnown;
 
     private boolean isLeaving;
+    private long absent;
 
     NodeProcess(Stage stage, Machine machine) {
         this.stage = stage;
@@ -221,6 +222,15 @@ final class NodeProcess implements ServingEffects {
     }
 
     @Override
+    public void absent(long members) {
+        absent = members;
+    }
+
+    private boolean isWanted(int member, PeerMessage message) {
+        return (absent >> member & 1) == 0 || !message.isPerishable();
+    }
+
+    @Override
     public void send(int member, PeerMessage message) {
         for (PeerMessage said : machine.conduct().say(member, message)) {
             stage.network().send(machine, List.of(member), said.encode());
@@ -230,7 +240,9 @@ final class NodeProcess implements ServingEffects {
     @Override
     public void broadcast(PeerMessage message) {
         if (machine.isHonest()) {
-            stage.network().send(machine, peers, message.encode());
+            List<Integer> present =
+                    peers.stream().filter(peer -> isWanted(peer, message)).toList();
+            stage.network().send(machine, present, message.encode());
         } else {
             peers.forEach(peer -> send(peer, message));
         }
