@@ -16,6 +16,12 @@ final class Patience {
 
     private static final long WINDOW_MICROS = 3_000_000;
 
+    /**
+     * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. No delay
+     * has been measured by then, and changing leaders would only add to the work.
+     */
+    private static final long GRACE_AFTER_RESTART_MICROS = 15_000_000;
+
     private static final class Leader {
         /** The longest time from a slice's turn to its certificate, in this window and the one before. */
         long worst;
@@ -32,13 +38,15 @@ final class Patience {
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
+    private long graceUntil;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
 
     private long diskStallBefore;
 
-    Patience(Context context, Accusations accusations) {
+    Patience(Context context, Accusations accusations, boolean isRestart) {
+        graceUntil = isRestart ? Long.MAX_VALUE : Context.NEVER;
         this.context = context;
         this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
@@ -82,6 +90,9 @@ final class Patience {
         wanted = Math.max(wanted, TIMES_MEAN * accusations.usualMeanMicros());
         wanted = Math.max(wanted, TIMES_TYPICAL * Math.max(diskStall, diskStallBefore));
         micros = Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum);
+        if (context.currentSince != Context.NEVER) {
+            graceUntil = Math.min(graceUntil, context.currentSince + GRACE_AFTER_RESTART_MICROS);
+        }
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
         if (isNewWindow) {
             windowStartedAt = context.now;
@@ -110,7 +121,9 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        return Math.max(micros, partition.timers.backOff(context.tuning.minPatienceMicros()));
+        long minimum = context.tuning.minPatienceMicros();
+        long least = context.now < graceUntil ? MAX_TIMES_MINIMUM_IN_A_STALL * minimum : 0;
+        return Math.max(Math.max(micros, least), partition.timers.backOff(minimum));
     }
 
     /** When every leader is slow, so are heartbeats. */

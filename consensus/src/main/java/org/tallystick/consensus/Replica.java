@@ -71,7 +71,7 @@ public final class Replica {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
         partitions = new Partitions(context, recovered);
         var accusations = new Accusations(context);
-        var patience = new Patience(context, accusations);
+        var patience = new Patience(context, accusations, recovered.counter() > 0);
         peers = new Peers(context, patience, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         var heights = new HeightTable();

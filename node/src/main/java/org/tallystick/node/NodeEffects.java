@@ -18,7 +18,13 @@ import org.tallystick.transport.Identity;
 
 /** Sends each of the replica's effects to the part that carries it out. */
 record NodeEffects(
-        Identity self, OutboundPeers links, PeerSender peers, ParentLinks parents, DiskThread disk, PeerReads peerReads, Serving serving)
+        Identity self,
+        OutboundPeers links,
+        PeerSender peers,
+        ParentLinks parents,
+        DiskThread disk,
+        PeerReads peerReads,
+        Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
 

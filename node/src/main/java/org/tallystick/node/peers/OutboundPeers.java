@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
