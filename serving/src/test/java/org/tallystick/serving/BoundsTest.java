@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Problem;
@@ -72,7 +73,7 @@ class BoundsTest {
     @Test
     void subscriptionsAreLimited() {
         node.createTopic("wide", 10_000);
-        node.createTopic("wider", 10_000);
+        node.govern(node.guest, new CreateTopic("wider", 10_000));
         node.run();
         for (int partition = 1; partition <= Subscriptions.MAX_SUBSCRIPTIONS + 1; partition++) {
             greedy.subscribe(partition, 0);

@@ -19,6 +19,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -174,8 +175,11 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     void createTopic(String name, int partitions) {
-        byte[] command = new CreateTopic(name, partitions).encode();
-        certify(slice(bank, bank.keys().signing(), 0, governance.size(), List.of(command)));
+        govern(bank, new CreateTopic(name, partitions));
+    }
+
+    void govern(App app, Encodable command) {
+        certify(slice(app, app.keys().signing(), 0, governance.size(), List.of(command.encode())));
     }
 
     /** Announces one batch of these slices. */

@@ -11,6 +11,8 @@ public enum Purpose {
     REQUEST("request"),
     /** A member's consent to a new group. */
     CHARTER("charter"),
+    /** A member's approval or rejection of a motion. */
+    VOTE("vote"),
     /** A member's word that an app is its own. */
     CREDENTIAL("credential"),
     /** A member's word that it agrees to a roster. */

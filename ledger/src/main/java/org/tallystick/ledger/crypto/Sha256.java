@@ -18,7 +18,8 @@ public final class Sha256 {
         TAG_KEY,
         CHECKED_SIGNATURE,
         CHECKPOINT,
-        ADDRESSES
+        ADDRESSES,
+        MOTION
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

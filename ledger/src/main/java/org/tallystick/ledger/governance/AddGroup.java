@@ -8,7 +8,7 @@ import org.tallystick.ledger.roster.Charter;
 
 /** A record of the governance log that adds the next group. Any app may submit it: the members' consent is in the charter. */
 public record AddGroup(Charter charter) implements Encodable {
-    private static final int TYPE = 2;
+    static final int TYPE = 2;
 
     static boolean isTypeOf(byte[] record) {
         return record.length > 0 && record[0] == TYPE;

@@ -1,27 +1,25 @@
 package org.tallystick.ledger.governance;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * The exchange's topics and groups: what the governance log adds up to. Nodes and clients replay the same certified batches and so
- * agree. A command that is malformed, repeats a name or exceeds a limit stays in the log and has no effect.
+ * What the governance log adds up to: topics, groups, rights, limits and decisions. Nodes and clients replay the same
+ * certified batches and so agree. A command that is malformed or not allowed stays in the log and has no effect.
  */
 public final class Catalog {
     /** The governance log is an ordinary partition, hosted by group 0. Its records are bare commands. */
@@ -36,103 +34,100 @@ public final class Catalog {
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 512;
 
-    private final Map<String, Topic> byName = new HashMap<>();
-    private final NavigableMap<Integer, Topic> byFirstPartition = new TreeMap<>();
+    private final Topics topics = new Topics();
+    private final Rules rules = new Rules();
+    private final Revocations revocations = new Revocations();
+    private final Decisions decisions = new Decisions(this);
     private Roster roster;
-    private int[] partitionsByGroup;
     private ChainHead head;
-    private int nextPartition = GOVERNANCE_PARTITION + 1;
+    private long revisedAtHeight;
 
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
-        partitionsByGroup = new int[this.roster.groups().size()];
+        topics.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
 
     /** Applies the next certified batch, and returns the topics that it created. */
     public List<Topic> apply(Batch batch) {
+        return apply(batch, (app, objection) -> {});
+    }
+
+    /** @param ignored is told who logged each record that has no effect, and why it has none */
+    public List<Topic> apply(Batch batch, BiConsumer<AppId, String> ignored) {
         if (!head.isFollowedBy(batch.header())) {
             throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
         }
         head = batch.head();
-        var created = new ArrayList<Topic>();
+        int firstNew = topics.nextPartition();
         for (Slice slice : batch.slices()) {
+            AppId app = slice.header().publisher().app();
             for (byte[] record : slice.records().toList()) {
-                if (AddGroup.isTypeOf(record)) {
-                    parse(record, AddGroup::read).ifPresent(this::add);
-                } else {
-                    parse(record, CreateTopic::read).flatMap(this::create).ifPresent(created::add);
+                String objection = apply(record, app);
+                if (objection != null) {
+                    ignored.accept(app, objection);
                 }
             }
         }
-        return created;
+        return topics.from(firstNew).toList();
+    }
+
+    private @Nullable String apply(byte[] record, AppId app) {
+        return switch (record.length == 0 ? 0 : record[0]) {
+            case CreateTopic.TYPE -> parse(record, CreateTopic::read, command -> create(command, app));
+            case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
+            case Propose.TYPE -> parse(record, Propose::read, decisions::open);
+            case Vote.TYPE -> parse(record, Vote::read, decisions::vote);
+            default -> "it is no governance command";
+        };
+    }
+
+    private static <T> @Nullable String parse(
+            byte[] record, Function<ByteReader, T> read, Function<T, @Nullable String> apply) {
+        T command;
+        try {
+            command = ByteReader.decode(record, read);
+        } catch (MalformedException e) {
+            return e.getMessage();
+        }
+        return apply.apply(command);
     }
 
     /**
      * The log is kept for ever, so a slice's records must be short. One of them may be long if every member has signed it.
      */
     public static boolean isTooLong(Slice slice, Roster roster) {
-        long excess = slice.records().sizeBytes() - (long) slice.records().count() * MAX_COMMAND_BYTES;
+        int average = Courier.is(slice.header().publisher().app()) ? Courier.MAX_COMMAND_BYTES : MAX_COMMAND_BYTES;
+        long excess = slice.records().sizeBytes() - (long) slice.records().count() * average;
         return excess > 0
                 && slice.records().toList().stream()
                         .filter(record -> AddGroup.isTypeOf(record) && record.length >= excess)
                         .findFirst()
-                        .flatMap(record -> parse(record, AddGroup::read))
-                        .filter(command -> command.charter().isSignedByAllOf(roster))
+                        .filter(record -> isSignedCharter(record, roster))
                         .isEmpty();
     }
 
-    private static <T> Optional<T> parse(byte[] record, Function<ByteReader, T> read) {
+    private static boolean isSignedCharter(byte[] record, Roster roster) {
         try {
-            return Optional.of(ByteReader.decode(record, read));
+            return ByteReader.decode(record, AddGroup::read).charter().isSignedByAllOf(roster);
         } catch (MalformedException e) {
-            return Optional.empty();
+            return false;
         }
     }
 
-    private void add(AddGroup command) {
+    private @Nullable String add(AddGroup command) {
         try {
-            roster = roster.with(command.charter());
-        } catch (MalformedException withoutEffect) {
-            return;
+            setRoster(roster.with(command.charter()));
+            return null;
+        } catch (MalformedException e) {
+            return e.getMessage();
         }
-        partitionsByGroup = Arrays.copyOf(partitionsByGroup, roster.groups().size());
     }
 
-    private Optional<Topic> create(CreateTopic command) {
-        List<Integer> groups = emptiestGroups(Math.min(command.spread(), command.partitionCount()));
-        var topic = new Topic(
-                command.name(),
-                nextPartition,
-                command.partitionCount(),
-                groups,
-                head.height(),
-                command.retention(),
-                command.checksSignatures());
-        if (byName.containsKey(topic.name())
-                || groups.stream().anyMatch(group -> partitionsWith(topic, group) > MAX_PARTITIONS_PER_GROUP)) {
-            return Optional.empty();
-        }
-        byName.put(topic.name(), topic);
-        byFirstPartition.put(topic.firstPartition(), topic);
-        groups.forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
-        nextPartition += topic.partitionCount();
-        return Optional.of(topic);
-    }
-
-    private int partitionsWith(Topic topic, int group) {
-        int turns = topic.groups().size();
-        return partitionsByGroup[group]
-                + (topic.partitionCount() - topic.groups().indexOf(group) + turns - 1) / turns;
-    }
-
-    /** The sort is stable, so of two that are equally full the lower comes first. */
-    private List<Integer> emptiestGroups(int count) {
-        return IntStream.range(0, partitionsByGroup.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(group -> partitionsByGroup[group]))
-                .limit(count)
-                .toList();
+    private @Nullable String create(CreateTopic command, AppId app) {
+        Effect effect = TopicFounding.byApp(command, app, this);
+        effect.carryOut();
+        return effect.objection();
     }
 
     /** The founding roster, with the groups that the log has added so far. */
@@ -144,15 +139,40 @@ public final class Catalog {
         return head;
     }
 
-    public Optional<Topic> topic(String name) {
-        return Optional.ofNullable(byName.get(name));
+    public Rules rules() {
+        return rules;
     }
 
-    /** Empty for the governance log, and for a partition not created yet. */
+    public Revocations revocations() {
+        return revocations;
+    }
+
+    public Decisions decisions() {
+        return decisions;
+    }
+
+    /** The last height that changed an existing topic or revoked a credential. */
+    public long revisedAtHeight() {
+        return revisedAtHeight;
+    }
+
+    /** Empty if it has been deleted. */
+    public Optional<Topic> topic(String name) {
+        return everCreated(name).filter(topic -> !topic.isDeleted());
+    }
+
+    /** A name stands for one topic for ever, even after its deletion. */
+    public Optional<Topic> everCreated(String name) {
+        return topics.named(name).map(TopicHistory::latest);
+    }
+
+    /** Empty for the governance log, and for a partition not created yet. The topic may have been deleted. */
     public Optional<Topic> topicOf(int partition) {
-        return partition < nextPartition
-                ? Optional.ofNullable(byFirstPartition.floorEntry(partition)).map(Map.Entry::getValue)
-                : Optional.empty();
+        return historyOf(partition).map(TopicHistory::latest);
+    }
+
+    public Optional<TopicHistory> historyOf(int partition) {
+        return topics.of(partition);
     }
 
     /** The governance log is kept for ever. */
@@ -160,8 +180,41 @@ public final class Catalog {
         return topicOf(partition).map(Topic::retention).orElse(Retention.FOREVER);
     }
 
-    /** In the order of their creation. */
+    /** In the order of their creation, without the deleted ones. */
     public List<Topic> topics() {
-        return List.copyOf(byFirstPartition.values());
+        return topics.from(0).filter(topic -> !topic.isDeleted()).toList();
+    }
+
+    // The rest is for the effects of changes.
+
+    Effect withTopic(String name, Function<Topic, Effect> effect) {
+        return topic(name).map(effect).orElseGet(() -> Effect.impossible("there is no topic '" + name + "'"));
+    }
+
+    Effect withMembers(Stream<String> names, Supplier<Effect> effect) {
+        return names.filter(name -> roster.members().stream()
+                        .noneMatch(member -> member.name().equals(name)))
+                .findFirst()
+                .map(name -> Effect.impossible("there is no member '" + name + "'"))
+                .orElseGet(effect);
+    }
+
+    Topics topicTable() {
+        return topics;
+    }
+
+    void change(String topic, UnaryOperator<Topic> change) {
+        topics.change(topic, head.height(), change);
+        revisedAtHeight = head.height();
+    }
+
+    void revoke(Revoke revoke) {
+        revocations.add(revoke, head.height());
+        revisedAtHeight = head.height();
+    }
+
+    void setRoster(Roster changed) {
+        roster = changed;
+        topics.setGroupCount(changed.groups().size());
     }
 }

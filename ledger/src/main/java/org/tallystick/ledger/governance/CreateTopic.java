@@ -2,24 +2,25 @@ package org.tallystick.ledger.governance;
 
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 
 /**
- * A record of the governance log that asks for a topic.
+ * Asks for a topic. An app may log it as a record by itself, for its own member and within that member's limits. As part
+ * of a motion it needs a name in some member's namespace, and a quorum can let it exceed the limits.
  *
  * @param checksSignatures makes every replica check every publisher's signature, so that no sender can disown a message.
  *     It costs each node about 50 microseconds a request.
  * @param spread over how many groups its partitions go, at most. More suits a topic too busy for one group, and costs each
  *     of its clients a connection to each.
  */
-public record CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread)
-        implements Encodable {
+public record CreateTopic(
+        String name, int partitionCount, Retention retention, boolean checksSignatures, int spread, Access access)
+        implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
-    private static final int TYPE = 1;
+    static final int TYPE = 1;
 
     public CreateTopic {
         Names.require(name);
@@ -27,6 +28,10 @@ public record CreateTopic(String name, int partitionCount, Retention retention, 
                 partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
         MalformedException.require(
                 spread >= 1 && spread <= MAX_PARTITIONS, "a topic can spread over 1 to 10,000 groups");
+    }
+
+    public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
+        this(name, partitionCount, retention, checksSignatures, spread, Access.OPEN);
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures) {
@@ -41,9 +46,21 @@ public record CreateTopic(String name, int partitionCount, Retention retention, 
         this(name, partitionCount, retention, false);
     }
 
+    /** Two in one motion could each fit, and not both. */
+    @Override
+    public String subject() {
+        return "a new topic";
+    }
+
+    @Override
+    public Effect effectOn(Catalog catalog) {
+        return TopicFounding.byMotion(this, catalog);
+    }
+
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
-        return new CreateTopic(in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool(), in.u16());
+        return new CreateTopic(
+                in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool(), in.u16(), Access.read(in));
     }
 
     @Override
@@ -53,6 +70,7 @@ public record CreateTopic(String name, int partitionCount, Retention retention, 
                 .u32(partitionCount)
                 .put(retention)
                 .bool(checksSignatures)
-                .u16(spread);
+                .u16(spread)
+                .put(access);
     }
 }

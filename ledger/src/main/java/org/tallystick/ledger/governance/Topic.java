@@ -11,6 +11,8 @@ import org.tallystick.ledger.log.Retention;
  * @param groups those that host it, which take its partitions in turn
  * @param createdAtHeight the height of the governance batch that created it
  * @param checksSignatures see {@link CreateTopic}
+ * @param owner the name of the member that it counts against
+ * @param isDeleted if so, it is closed to all and keeps nothing. Its name stays taken for ever.
  */
 public record Topic(
         String name,
@@ -19,9 +21,17 @@ public record Topic(
         List<Integer> groups,
         long createdAtHeight,
         Retention retention,
-        boolean checksSignatures) {
+        boolean checksSignatures,
+        String owner,
+        Access access,
+        boolean isDeleted) {
     public Topic {
         groups = List.copyOf(groups);
+    }
+
+    /** True unless its name is in its owner's namespace. Others rely on such a topic as on their own, so the owner has no say of its own. */
+    public boolean isCommon() {
+        return !name.startsWith(owner + ".");
     }
 
     /** The group that hosts the topic's partition {@code index}. */
@@ -41,5 +51,31 @@ public record Topic(
     /** The exchange-wide ID of the topic's partition {@code index}. */
     public int partitionId(int index) {
         return firstPartition + Objects.checkIndex(index, partitionCount);
+    }
+
+    Topic with(Access changed) {
+        return with(retention, changed, isDeleted);
+    }
+
+    Topic with(Retention changed) {
+        return with(changed, access, isDeleted);
+    }
+
+    Topic deleted() {
+        return with(Retention.SHORTEST, Access.CLOSED, true);
+    }
+
+    private Topic with(Retention kept, Access rights, boolean isGone) {
+        return new Topic(
+                name,
+                firstPartition,
+                partitionCount,
+                groups,
+                createdAtHeight,
+                kept,
+                checksSignatures,
+                owner,
+                rights,
+                isGone);
     }
 }

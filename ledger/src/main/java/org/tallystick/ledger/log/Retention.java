@@ -17,6 +17,8 @@ public record Retention(long millis, long bytes) implements Encodable {
     public static final Retention DEFAULT = new Retention(30L * 24 * 60 * 60 * 1000, UNLIMITED);
     public static final Retention FOREVER = new Retention(UNLIMITED, UNLIMITED);
 
+    public static final Retention SHORTEST = new Retention(1000, Limits.KIB);
+
     public Retention {
         MalformedException.require(millis >= 1000 && millis <= UNLIMITED, "retention must be at least a second");
         MalformedException.require(bytes >= Limits.KIB && bytes <= UNLIMITED, "retention must be at least 1 KiB");
@@ -35,6 +37,10 @@ public record Retention(long millis, long bytes) implements Encodable {
     /** How far a checkpoint's time may be from a voter's clock. Data is kept twice this much longer, to make up. */
     public long clockSlackMillis() {
         return Math.max(2000, Math.min(millis / 32, 30_000));
+    }
+
+    public boolean isAtLeast(Retention other) {
+        return millis >= other.millis && bytes >= other.bytes;
     }
 
     public static Retention read(ByteReader in) {

@@ -4,7 +4,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.VerifyingKey;
 
-/** An organization. Its authority key signs the roster and its apps' credentials, and nothing else. */
+/** An organization. Its authority key signs the roster, its votes and its apps' credentials. */
 public record Member(String name, VerifyingKey authority) implements Encodable {
     public Member {
         Names.require(name);

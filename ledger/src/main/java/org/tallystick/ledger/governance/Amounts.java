@@ -1,0 +1,35 @@
+package org.tallystick.ledger.governance;
+
+import java.util.List;
+import org.tallystick.ledger.log.Retention;
+
+/** Writes amounts exactly, in the units that the command line reads. */
+final class Amounts {
+    private Amounts() {}
+
+    static String millis(long millis) {
+        return exactly(millis, List.of("ms", "s", "m", "h", "d"), 1000, 60, 60, 24);
+    }
+
+    static String bytes(long bytes) {
+        return exactly(bytes, List.of("B", "KiB", "MiB", "GiB", "TiB"), 1024, 1024, 1024, 1024);
+    }
+
+    static String of(Retention retention) {
+        return millis(retention.millis())
+                + (retention.bytes() == Retention.UNLIMITED
+                        ? ""
+                        : ", at most " + bytes(retention.bytes()) + " a partition");
+    }
+
+    private static String exactly(long amount, List<String> units, int... steps) {
+        if (amount == Retention.UNLIMITED) {
+            return "unlimited";
+        }
+        int unit = 0;
+        while (unit < steps.length && amount > 0 && amount % steps[unit] == 0) {
+            amount /= steps[unit++];
+        }
+        return amount + units.get(unit);
+    }
+}

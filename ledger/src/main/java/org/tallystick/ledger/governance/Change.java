@@ -1,0 +1,30 @@
+package org.tallystick.ledger.governance;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+
+/** One thing that a {@link Motion} asks for. It states the result, not a step, so what was approved is what applies. */
+public sealed interface Change extends Encodable
+        permits CreateTopic, DeleteTopic, SetAccess, SetRetention, SetLimit, SetAppRate, SetCreators, Revoke {
+
+    /** What it changes. A motion has one change for each subject, so its changes can be judged one by one. */
+    String subject();
+
+    /** What it would do to the catalog as that stands. Asking changes nothing. */
+    Effect effectOn(Catalog catalog);
+
+    static Change read(ByteReader in) {
+        return switch (in.peekU16(0) >> 8) {
+            case CreateTopic.TYPE -> CreateTopic.read(in);
+            case DeleteTopic.TYPE -> DeleteTopic.read(in);
+            case SetAccess.TYPE -> SetAccess.read(in);
+            case SetRetention.TYPE -> SetRetention.read(in);
+            case SetLimit.TYPE -> SetLimit.read(in);
+            case SetAppRate.TYPE -> SetAppRate.read(in);
+            case SetCreators.TYPE -> SetCreators.read(in);
+            case Revoke.TYPE -> Revoke.read(in);
+            default -> throw new MalformedException("unknown kind of change");
+        };
+    }
+}

@@ -1,0 +1,21 @@
+package org.tallystick.ledger.governance;
+
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.AppId;
+
+/**
+ * The app that carries a member's proposals and votes to the governance log. It has no power, since those are signed by the
+ * authority. But it has a share of the log to itself, so that a stolen app cannot use up the room for its own revocation.
+ */
+public final class Courier {
+    public static final String NAME = "authority";
+    public static final int MAX_COMMANDS = 5_000;
+    /** On average, within one slice. */
+    public static final int MAX_COMMAND_BYTES = 8 * Limits.KIB;
+
+    private Courier() {}
+
+    public static boolean is(AppId app) {
+        return app.name().equals(NAME);
+    }
+}

@@ -1,0 +1,63 @@
+package org.tallystick.ledger.governance;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * A motion and what has become of it.
+ *
+ * @param number counts the log's motions from 1
+ * @param voices every vote that counted, in the log's order
+ * @param height that of the governance batch that decided it, or that opened it while it is open
+ * @param differences what it changed, or else what it would have changed when it was last voted on
+ * @param objection why it has {@link State#FAILED}
+ */
+public record Decision(
+        int number,
+        Motion motion,
+        State state,
+        List<Voice> voices,
+        long height,
+        List<Difference> differences,
+        @Nullable String objection) {
+
+    public enum State {
+        OPEN,
+        ENACTED,
+        /** Too few members are left to approve it, or its proposer has withdrawn it. */
+        REJECTED,
+        EXPIRED,
+        /** It could not be carried out, and nothing of it was. */
+        FAILED
+    }
+
+    /** @param voter as the roster had it then */
+    public record Voice(Member voter, Vote vote, long height, long timeMillis) {}
+
+    public Decision {
+        voices = List.copyOf(voices);
+        differences = List.copyOf(differences);
+    }
+
+    public String proposer() {
+        return voices.get(0).voter().name();
+    }
+
+    /** The log notes an expiry only when somebody votes too late. */
+    public State stateAt(long millis) {
+        return state == State.OPEN && millis > motion.expiresAtMillis() ? State.EXPIRED : state;
+    }
+
+    /** The names of those whose last word is to approve, or to reject. A vote lapses with the key that signed it. */
+    public List<String> side(boolean approves, Roster roster) {
+        var lastWord = new LinkedHashMap<Member, Boolean>();
+        voices.forEach(voice -> lastWord.put(voice.voter(), voice.vote().approves()));
+        return roster.members().stream()
+                .filter(member -> Boolean.valueOf(approves).equals(lastWord.get(member)))
+                .map(Member::name)
+                .toList();
+    }
+}

@@ -1,0 +1,133 @@
+package org.tallystick.ledger.governance;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.Roster;
+
+/** Counts the votes on motions, and carries out those that pass, at the very record that makes them pass. */
+public final class Decisions {
+    private final Catalog catalog;
+    private final List<Decision> all = new ArrayList<>();
+    private final Map<Digest, Integer> numbers = new HashMap<>();
+
+    Decisions(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Oldest first. */
+    public List<Decision> all() {
+        return List.copyOf(all);
+    }
+
+    public Optional<Decision> numbered(int number) {
+        return number >= 1 && number <= all.size() ? Optional.of(all.get(number - 1)) : Optional.empty();
+    }
+
+    public Optional<Decision> on(Digest motion) {
+        return numbered(numbers.getOrDefault(motion, 0));
+    }
+
+    /** Returns why the record has no effect, or null if it has one. */
+    @Nullable
+    String open(Propose record) {
+        Vote approval = record.approval();
+        if (numbers.containsKey(approval.motion())) {
+            return "the proposal is in the log already";
+        }
+        if (!approval.isValidIn(catalog.roster())) {
+            return "the proposal is not signed by its member's authority";
+        }
+        all.add(new Decision(
+                all.size() + 1,
+                record.motion(),
+                Decision.State.OPEN,
+                List.of(),
+                catalog.head().height(),
+                List.of(),
+                null));
+        numbers.put(approval.motion(), all.size());
+        count(all.get(all.size() - 1), approval);
+        return null;
+    }
+
+    /** Returns why the record has no effect, or null if it has one. */
+    @Nullable
+    String vote(Vote vote) {
+        String objection = objectionTo(vote);
+        if (objection == null) {
+            count(on(vote.motion()).orElseThrow(), vote);
+        }
+        return objection;
+    }
+
+    /** Why the vote would not count now, or null if it would. A rejection is final, so an old approval cannot be replayed. */
+    public @Nullable String objectionTo(Vote vote) {
+        Decision decision = on(vote.motion()).orElse(null);
+        Roster roster = catalog.roster();
+        if (decision == null) {
+            return "there is no such proposal";
+        }
+        if (decision.state() != Decision.State.OPEN) {
+            return "proposal " + decision.number() + " is closed ("
+                    + decision.state().name().toLowerCase(Locale.ROOT) + ")";
+        }
+        if (vote.member() >= roster.members().size()) {
+            return "there is no such member";
+        }
+        String member = roster.memberName(vote.member());
+        if (decision.side(false, roster).contains(member)) {
+            return member + " has rejected proposal " + decision.number() + ", which is final";
+        }
+        if (vote.approves() && decision.side(true, roster).contains(member)) {
+            return member + " has approved proposal " + decision.number() + " already";
+        }
+        return vote.isValidIn(roster) ? null : "the vote is not signed by the authority of " + member;
+    }
+
+    private void count(Decision before, Vote vote) {
+        ChainHead head = catalog.head();
+        var voices = new ArrayList<>(before.voices());
+        voices.add(new Decision.Voice(
+                catalog.roster().members().get(vote.member()), vote, head.height(), head.timeMillis()));
+        var prospect = Prospect.of(before.motion().changes(), catalog);
+        var counted = new Decision(
+                before.number(), before.motion(), before.state(), voices, before.height(), List.of(), null);
+        Decision.State state = judge(counted, vote, prospect);
+        all.set(
+                before.number() - 1,
+                new Decision(
+                        before.number(),
+                        before.motion(),
+                        state,
+                        voices,
+                        state == Decision.State.OPEN ? before.height() : head.height(),
+                        prospect.differences(),
+                        state == Decision.State.FAILED ? prospect.objection() : null));
+        if (state == Decision.State.ENACTED) {
+            prospect.effects().forEach(Effect::carryOut);
+        }
+    }
+
+    private Decision.State judge(Decision decision, Vote last, Prospect prospect) {
+        Roster roster = catalog.roster();
+        if (decision.stateAt(catalog.head().timeMillis()) == Decision.State.EXPIRED) {
+            return Decision.State.EXPIRED;
+        }
+        if (prospect.objection() != null) {
+            return Decision.State.FAILED;
+        }
+        if (last.approves()) {
+            return prospect.passesWith(decision.side(true, roster)) ? Decision.State.ENACTED : Decision.State.OPEN;
+        }
+        boolean isWithdrawn = last.member() == decision.motion().proposer();
+        int left = roster.members().size() - decision.side(false, roster).size();
+        return isWithdrawn || left < prospect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
+    }
+}

@@ -1,0 +1,41 @@
+package org.tallystick.ledger.governance;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.roster.Names;
+
+/** Closes a topic to all, lets its messages expire at once, and retires its name. It always takes a quorum. */
+public record DeleteTopic(String topic) implements Change {
+    static final int TYPE = 16;
+
+    public DeleteTopic {
+        Names.require(topic);
+    }
+
+    @Override
+    public String subject() {
+        return "topic " + topic;
+    }
+
+    @Override
+    public Effect effectOn(Catalog catalog) {
+        return catalog.withTopic(
+                topic,
+                found -> Effect.of(
+                        null,
+                        List.of(new Difference(
+                                subject(), "owned by " + found.owner() + ", with all its messages", null)),
+                        () -> catalog.change(topic, Topic::deleted)));
+    }
+
+    static DeleteTopic read(ByteReader in) {
+        in.skip(1);
+        return new DeleteTopic(in.string(Names.MAX_LENGTH));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).string(topic);
+    }
+}

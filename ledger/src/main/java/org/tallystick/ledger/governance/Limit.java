@@ -1,0 +1,45 @@
+package org.tallystick.ledger.governance;
+
+import java.util.Locale;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+
+/** The agreed limits, with their values at the founding. Each holds for every member, unless it has been given one of its own. */
+public enum Limit {
+    /** How many topics a member may own. */
+    TOPICS(5_000),
+    /** How many of them may have a name outside its namespace. */
+    COMMON_TOPICS(5_000),
+    /** How many partitions they may have, for each group of the exchange. Two members at this limit leave half of all the room. */
+    PARTITIONS(12_500),
+    /** The longest retention that a member may choose alone, in milliseconds. */
+    RETENTION(Retention.UNLIMITED),
+    /** How many bytes a second all of a member's apps together may publish in one group. */
+    MEMBER_RATE(1024L * Limits.MIB),
+    /** The same for one app. */
+    APP_RATE(1024L * Limits.MIB);
+
+    private final long atFounding;
+
+    Limit(long atFounding) {
+        this.atFounding = atFounding;
+    }
+
+    public long atFounding() {
+        return atFounding;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public boolean isRate() {
+        return this == MEMBER_RATE || this == APP_RATE;
+    }
+
+    public String describe(long value) {
+        return this == RETENTION
+                ? Amounts.millis(value)
+                : isRate() ? Amounts.bytes(value) + "/s" : Long.toString(value);
+    }
+}

@@ -1,0 +1,44 @@
+package org.tallystick.ledger.governance;
+
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.roster.Names;
+
+/** Says who has one right to a topic. Within its own namespace a member may narrow that alone. */
+public record SetAccess(String topic, Right right, Audience audience) implements Change {
+    static final int TYPE = 17;
+
+    public SetAccess {
+        Names.require(topic);
+    }
+
+    @Override
+    public String subject() {
+        return right.holders() + " of topic " + topic;
+    }
+
+    @Override
+    public Effect effectOn(Catalog catalog) {
+        return catalog.withMembers(
+                audience.members(),
+                () -> catalog.withTopic(topic, found -> {
+                    Audience before = found.access().of(right);
+                    return Effect.of(
+                            !found.isCommon() && audience.isWithin(before) ? found.owner() : null,
+                            List.of(new Difference(subject(), before.toString(), audience.toString())),
+                            () -> catalog.change(
+                                    topic, latest -> latest.with(latest.access().with(right, audience))));
+                }));
+    }
+
+    static SetAccess read(ByteReader in) {
+        in.skip(1);
+        return new SetAccess(in.string(Names.MAX_LENGTH), in.oneOf(Right.values()), Audience.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).string(topic).u8(right.ordinal()).put(audience);
+    }
+}

@@ -1,0 +1,117 @@
+package org.tallystick.ledger.governance;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The topics that the governance log has created, deleted ones included, and the room that they take. */
+final class Topics {
+    /** What one member's topics count for against its limits. */
+    record Holdings(int topics, int commonTopics, long partitions) {
+        static final Holdings NONE = new Holdings(0, 0, 0);
+
+        Holdings plus(int sign, boolean isCommon, int partitionCount) {
+            return new Holdings(
+                    topics + sign, commonTopics + (isCommon ? sign : 0), partitions + (long) sign * partitionCount);
+        }
+    }
+
+    private final Map<String, TopicHistory> byName = new HashMap<>();
+    private final NavigableMap<Integer, TopicHistory> byFirstPartition = new TreeMap<>();
+    private final Map<String, Holdings> holdings = new HashMap<>();
+    private int[] partitionsByGroup = {};
+    private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
+
+    void setGroupCount(int groups) {
+        partitionsByGroup = Arrays.copyOf(partitionsByGroup, groups);
+    }
+
+    /** The topic that the command would make now, or empty if no group has room for it. */
+    Optional<Topic> place(CreateTopic command, String owner, long height) {
+        List<Integer> groups = emptiestGroups(Math.min(command.spread(), command.partitionCount()));
+        var topic = new Topic(
+                command.name(),
+                nextPartition,
+                command.partitionCount(),
+                groups,
+                height,
+                command.retention(),
+                command.checksSignatures(),
+                owner,
+                command.access(),
+                false);
+        return groups.stream().anyMatch(group -> partitionsWith(topic, group) > Catalog.MAX_PARTITIONS_PER_GROUP)
+                ? Optional.empty()
+                : Optional.of(topic);
+    }
+
+    void add(Topic topic) {
+        var history = new TopicHistory(topic);
+        byName.put(topic.name(), history);
+        byFirstPartition.put(topic.firstPartition(), history);
+        topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
+        nextPartition += topic.partitionCount();
+        count(topic, 1);
+    }
+
+    /** A deleted topic stays as it is. Its partitions still take room in their groups, but no longer count against its owner. */
+    void change(String name, long height, UnaryOperator<Topic> change) {
+        TopicHistory history = named(name).orElseThrow();
+        if (!history.latest().isDeleted()) {
+            history.add(height, change.apply(history.latest()));
+            if (history.latest().isDeleted()) {
+                count(history.latest(), -1);
+            }
+        }
+    }
+
+    private void count(Topic topic, int sign) {
+        holdings.put(topic.owner(), heldBy(topic.owner()).plus(sign, topic.isCommon(), topic.partitionCount()));
+    }
+
+    Holdings heldBy(String member) {
+        return holdings.getOrDefault(member, Holdings.NONE);
+    }
+
+    Optional<TopicHistory> named(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    Optional<TopicHistory> of(int partition) {
+        return partition < nextPartition
+                ? Optional.ofNullable(byFirstPartition.floorEntry(partition)).map(Map.Entry::getValue)
+                : Optional.empty();
+    }
+
+    int nextPartition() {
+        return nextPartition;
+    }
+
+    /** In the order of their creation. */
+    Stream<Topic> from(int partition) {
+        return byFirstPartition.tailMap(partition, true).values().stream().map(TopicHistory::latest);
+    }
+
+    private int partitionsWith(Topic topic, int group) {
+        int turns = topic.groups().size();
+        return partitionsByGroup[group]
+                + (topic.partitionCount() - topic.groups().indexOf(group) + turns - 1) / turns;
+    }
+
+    /** The sort is stable, so of two that are equally full the lower comes first. */
+    private List<Integer> emptiestGroups(int count) {
+        return IntStream.range(0, partitionsByGroup.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(group -> partitionsByGroup[group]))
+                .limit(count)
+                .toList();
+    }
+}
