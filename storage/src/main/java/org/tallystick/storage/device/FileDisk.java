@@ -27,6 +27,8 @@ public final class FileDisk implements Disk {
     /** The JDK copies a heap buffer through a native one of the same size, which each thread then keeps. */
     private static final int MAX_TRANSFER_BYTES = Limits.MIB;
 
+    private static final long MAX_MAPPED_BYTES = 200L * Limits.MIB;
+
     private static final int FREEING_STEP_BYTES = 2 * Limits.MIB;
 
     /** A bulk write that gives way rests this many times as long as it took, up to a limit. */
@@ -154,7 +156,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public Reader openBulkReader() {
-        return new MappedFiles(folder);
+        return new MappedFiles(folder, MAX_MAPPED_BYTES, this::read);
     }
 
     private static void write(FileChannel channel, long position, ByteBuffer bytes) throws IOException {

@@ -11,13 +11,21 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Reads through memory maps, which saves a system call for each read. What was read counts as resident until it is closed. */
+/**
+ * Reads through memory maps, which saves a system call for each read. What is mapped counts as the process's memory until it is
+ * closed, so files beyond a limit are read the ordinary way.
+ */
 final class MappedFiles implements Disk.Reader {
     private final Path folder;
+    private final Disk.Reader unmapped;
     private final Arena arena = Arena.ofShared();
     private final Map<String, MemorySegment> maps = new ConcurrentHashMap<>();
 
-    MappedFiles(Path folder) {
+    private long roomBytes;
+
+    MappedFiles(Path folder, long maxBytes, Disk.Reader unmapped) {
+        this.roomBytes = maxBytes;
+        this.unmapped = unmapped;
         this.folder = folder;
     }
 
@@ -26,6 +34,10 @@ final class MappedFiles implements Disk.Reader {
         MemorySegment map = maps.get(file);
         if (map == null) {
             map = map(file);
+        }
+        if (map.byteSize() == 0) {
+            unmapped.read(file, position, into);
+            return;
         }
         int length = Math.clamp(map.byteSize() - position, 0, into.remaining());
         try {
@@ -49,7 +61,11 @@ final class MappedFiles implements Disk.Reader {
         MemorySegment map = maps.get(file);
         if (map == null) {
             try (var channel = FileChannel.open(folder.resolve(file), StandardOpenOption.READ)) {
-                map = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+                long size = channel.size();
+                map = size > roomBytes
+                        ? MemorySegment.NULL
+                        : channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+                roomBytes -= map.byteSize();
             }
             maps.put(file, map);
         }
