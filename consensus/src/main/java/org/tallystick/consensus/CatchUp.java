@@ -162,20 +162,44 @@ final class CatchUp {
         pace.setBehind(peers.standing() == Standing.CATCHING_UP);
         for (Peer peer : peers.others()) {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
-                raiseTarget(peer, peer.head);
+                raiseTarget(peer);
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
+        }
+        if (peers.standing() == Standing.CURRENT && context.isDiskBehind()) {
+            ownUpIfOutrun();
         }
         fetch();
     }
 
-    /** After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. */
-    private void raiseTarget(Peer peer, List<Height> head) {
-        if (peers.standing() != Standing.CURRENT && context.since(peer.headAt) > LAST_LAP_MICROS) {
-            peer.headAt = context.now;
-            peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
-            head.removeIf(this::has);
+    /**
+     * A node whose disk cannot keep up with the others' falls ever further behind, and its clients with it. So it counts as
+     * catching up again, which sends them elsewhere. Delay alone is not enough for that, because liars can cause some.
+     */
+    private void ownUpIfOutrun() {
+        List<Peer> ahead = peers.others().stream()
+                .filter(peer -> peers.isAlive(peer.member) && peer.isCaughtUpWith())
+                .filter(peer ->
+                        peer.claims.values().stream().anyMatch(claim -> context.since(claim.since) > LAST_LAP_MICROS))
+                .toList();
+        if (ahead.size() > context.seat.maxFaulty()) {
+            ahead.forEach(this::aimAtLatest);
         }
+    }
+
+    /** After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. */
+    private void raiseTarget(Peer peer) {
+        if (peers.standing() != Standing.CURRENT && context.since(peer.headAt) > LAST_LAP_MICROS) {
+            aimAtLatest(peer);
+        }
+    }
+
+    private void aimAtLatest(Peer peer) {
+        var head = new ArrayList<Height>();
+        peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
+        head.removeIf(this::has);
+        peer.head = head;
+        peer.headAt = context.now;
     }
 
     /** Peers take turns at first pick, so that a slow one cannot keep the same partitions to itself. */

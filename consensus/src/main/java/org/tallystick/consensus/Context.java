@@ -57,7 +57,11 @@ final class Context {
 
     /** False while the disk is too slow or too full. The replica catches up later. */
     boolean canStoreBatches() {
-        return !outbox.isBacklogged() && diskSpace != DiskSpace.EXHAUSTED && !isStoreFull;
+        return !isDiskBehind() && diskSpace != DiskSpace.EXHAUSTED;
+    }
+
+    boolean isDiskBehind() {
+        return outbox.isBacklogged() || isStoreFull;
     }
 
     /**

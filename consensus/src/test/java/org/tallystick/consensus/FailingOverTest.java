@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.wire.Standing;
 
 /** The times here are simulated, so they are the same on any machine. */
 class FailingOverTest {
@@ -65,6 +66,29 @@ class FailingOverTest {
         }
 
         assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aNodeWhoseDiskCannotKeepUpSaysThatItIsBehindUntilItIsNot() {
+        trade(1_000 * MILLISECOND);
+
+        leader.replica.setStoreFull(true);
+        trade(1_500 * MILLISECOND);
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+
+        leader.replica.setStoreFull(false);
+        group.runUntil(() -> leader.replica.status().standing() == Standing.CURRENT);
+        assertThat(leader.height(HOME)).isEqualTo(home.height(HOME));
+    }
+
+    @Test
+    void whenEveryDiskIsBehindNoNodeIs() {
+        trade(1_000 * MILLISECOND);
+
+        group.hosts.forEach(host -> host.replica.setStoreFull(true));
+        trade(1_500 * MILLISECOND);
+
+        assertThat(group.hosts).allMatch(host -> host.replica.status().standing() == Standing.CURRENT);
     }
 
     @Test
