@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -43,6 +44,8 @@ public final class Drives {
     private SimulatedDisk disk = new SimulatedDisk(power);
     private SimulatedIndex index = new SimulatedIndex(power);
     private long syncMicros = 500;
+    private @Nullable Spindle spindle;
+    private long writingUntilMicros;
     private Fault comingFault = Fault.POWER_LOSS;
     private boolean isRotten;
     private boolean isDamaged;
@@ -76,6 +79,9 @@ public final class Drives {
     void append(Store store, List<JournalRecord> records) {
         long syncsBefore = disk.syncs();
         store.appendAndSync(records);
+        if (spindle != null) {
+            writingUntilMicros = spindle.write(records, world.nowMicros());
+        }
         if (disk.syncs() > syncsBefore) {
             stage.auditor().onSynced(seat.member(), records);
         }
@@ -130,6 +136,15 @@ public final class Drives {
 
     public void setSyncTime(long micros) {
         syncMicros = micros;
+    }
+
+    public void putOn(Spindle device) {
+        spindle = device;
+    }
+
+    /** How much longer the last append takes, for lack of speed. */
+    long writingMicros() {
+        return Math.max(0, writingUntilMicros - world.nowMicros());
     }
 
     long drawSyncMicros() {

@@ -294,9 +294,18 @@ final class NodeProcess implements ServingEffects {
     public void flush(Flush flush) {
         after(machine.drives().drawSyncMicros(), () -> {
             List<Envelope> envelopes = notary.seal(flush);
-            envelopes.forEach(this::broadcast);
-            give(() -> replica.onFlushed(envelopes));
+            long writingMicros = machine.drives().writingMicros();
+            if (writingMicros > 0) {
+                after(writingMicros, () -> onSealed(envelopes));
+            } else {
+                onSealed(envelopes);
+            }
         });
+    }
+
+    private void onSealed(List<Envelope> envelopes) {
+        envelopes.forEach(this::broadcast);
+        give(() -> replica.onFlushed(envelopes));
     }
 
     @Override
