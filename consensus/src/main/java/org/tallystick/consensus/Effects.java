@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.Flush;
@@ -55,6 +56,9 @@ public interface Effects {
 
     /** A local client's slice was not taken, or has been given up. */
     void refused(SliceHeader slice, Refusal reason);
+
+    /** A peer says how long its clients wait. The signature is right. */
+    default void waitReported(WaitReport report) {}
 
     /** The standing starts as {@link Standing#CATCHING_UP}. */
     void standingChanged(Standing standing);

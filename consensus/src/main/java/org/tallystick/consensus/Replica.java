@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.message.Waiting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,7 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case Doubt _ -> {}
+            case Waiting waiting -> context.effects.waitReported(waiting.report());
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 if (context.canTakeProposals()) {

@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import org.tallystick.consensus.message.Waiting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -156,7 +157,11 @@ public final class Node implements AutoCloseable {
                 scrubber::onReply,
                 wiring::fromPeers,
                 statistics);
-        var support = new ServingSupport(replicaThread, readers, store::pressure, statistics);
+        var support = new ServingSupport(replicaThread, readers, store::pressure, statistics, waitMillis -> {
+            var waiting = Waiting.sign(seat, config.keys().signing(), System.currentTimeMillis(), waitMillis);
+            peers.broadcast(waiting);
+            return waiting.report();
+        });
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());

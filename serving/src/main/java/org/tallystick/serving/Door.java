@@ -77,6 +77,22 @@ final class Door {
         return isOrdinary ? ordinaryQueue.isEmpty() && ordinary.hasRoom() : bulkQueue.isEmpty() && bulk.hasRoom();
     }
 
+    boolean isIdle() {
+        return waitingBytes == 0 && ordinary.isEmpty() && bulk.isEmpty();
+    }
+
+    /** From arrival to certificate, at present. A slice that others have overtaken is its leader's affair, and not counted. */
+    long longestWaitMicros() {
+        long sinceMicros = shard.nowMicros;
+        for (Intake intake : ordinaryQueue) {
+            sinceMicros = Math.min(sinceMicros, intake.waitingSinceMicros());
+        }
+        for (Intake intake : bulkQueue) {
+            sinceMicros = Math.min(sinceMicros, intake.waitingSinceMicros());
+        }
+        return shard.nowMicros - sinceMicros + Math.max(ordinary.oldestAgeMicros(), bulk.oldestAgeMicros());
+    }
+
     void enqueue(Intake intake) {
         if (intake.isNextOrdinary()) {
             ordinaryQueue.add(intake);

@@ -19,17 +19,20 @@ final class Intake {
     /** A slice costs the exchange work that does not depend on its size. */
     private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
 
+    private record Arrival(Authentic slice, long atMicros) {}
+
     long bulkBytes;
 
     private final Session session;
     private final Shard shard;
     private final Door door;
     /** By digest, oldest first. */
-    private final SequencedMap<Digest, Authentic> waiting = new LinkedHashMap<>(2);
+    private final SequencedMap<Digest, Arrival> waiting = new LinkedHashMap<>(2);
 
     private final List<Window.Ticket> tickets = new ArrayList<>(2);
     private long ordinaryBytes;
     private long waitingBytes;
+    private long offeredAtMicros = Long.MIN_VALUE;
     private boolean isPaused;
 
     Intake(Session session, Door door) {
@@ -40,6 +43,8 @@ final class Intake {
 
     /** False if there is no room for it even to wait. */
     boolean offer(Authentic slice) {
+        offeredAtMicros = shard.nowMicros;
+        shard.reassurance.start();
         int costBytes = costOf(slice);
         boolean isOrdinary = isWithinShare(costBytes);
         if (waiting.isEmpty() && door.isOpen(isOrdinary)) {
@@ -54,7 +59,7 @@ final class Intake {
         if (door.isFull()) {
             return false;
         }
-        waiting.put(digest, slice);
+        waiting.put(digest, new Arrival(slice, shard.nowMicros));
         countWaiting(costBytes);
         shard.counters.slicesHeld.increment();
         if (waiting.size() == 1) {
@@ -63,8 +68,21 @@ final class Intake {
         return true;
     }
 
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    boolean hasWaitedSince(long micros) {
+        return offeredAtMicros > micros || !waiting.isEmpty() || !tickets.isEmpty();
+    }
+
+    /** Only while it has something waiting. */
+    long waitingSinceMicros() {
+        return waiting.firstEntry().getValue().atMicros;
+    }
+
     boolean isNextOrdinary() {
-        return isWithinShare(costOf(waiting.firstEntry().getValue()));
+        return isWithinShare(costOf(waiting.firstEntry().getValue().slice));
     }
 
     /** Its turn at the ordinary window. Were it one slice a turn, a busy publisher would wait many turns. */
@@ -87,7 +105,7 @@ final class Intake {
     }
 
     private void admitNext(Window window) {
-        Authentic slice = waiting.pollFirstEntry().getValue();
+        Authentic slice = waiting.pollFirstEntry().getValue().slice;
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
         if (!submit(slice, costBytes, window)) {
@@ -129,7 +147,7 @@ final class Intake {
     /** P5: a node without a quorum takes no publishes. */
     void refuseWaiting() {
         waiting.values()
-                .forEach(slice -> session.publishing.refuse(slice.submission().header(), Refusal.UNAVAILABLE));
+                .forEach(each -> session.publishing.refuse(each.slice.submission().header(), Refusal.UNAVAILABLE));
         dropWaiting();
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +43,7 @@ public final class Serving {
     private final ServingHost host;
     private final Catalog catalog;
     private final Heights heights = new Heights();
+    private final Waits waits;
     private final Counters counters = new Counters();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
@@ -57,6 +59,7 @@ public final class Serving {
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
         this.host = host;
+        waits = new Waits(seat, host);
         catalog = new Catalog(seat.roster());
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
@@ -71,7 +74,7 @@ public final class Serving {
         }
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(
-                    new Shard(seat, inspector, history, host, thread, counters, heights.copy(), threads.size())));
+                    new Shard(seat, inspector, history, host, thread, counters, waits, heights.copy(), threads.size())));
         }
     }
 
@@ -108,6 +111,11 @@ public final class Serving {
     /** See {@link Effects#refused}. */
     public void refused(SliceHeader slice, Refusal reason) {
         notice(shard -> shard.onRefused(slice, reason));
+    }
+
+    /** See {@link Effects#waitReported}. */
+    public void waitReported(WaitReport report) {
+        waits.add(report);
     }
 
     /** See {@link Effects#standingChanged}. */

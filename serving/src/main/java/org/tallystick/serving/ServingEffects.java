@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.Effects;
@@ -31,6 +32,11 @@ public interface ServingEffects extends Effects {
     @Override
     default void refused(SliceHeader slice, Refusal reason) {
         serving().refused(slice, reason);
+    }
+
+    @Override
+    default void waitReported(WaitReport report) {
+        serving().waitReported(report);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.tallystick.consensus.Replica;
@@ -15,6 +16,9 @@ public interface ServingHost {
     default double storePressure() {
         return 0;
     }
+
+    /** Dates and signs a report that this node's clients wait so long, and sends it to every peer. */
+    WaitReport announceWait(int waitMillis);
 
     /** Asked only while serving is set up. */
     default DoorSizes doorSizes() {

@@ -41,6 +41,7 @@ public final class Shard {
 
     final TrafficMix mix = new TrafficMix();
     final WritePace writePace;
+    final Reassurance reassurance;
     Heights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
@@ -62,6 +63,7 @@ public final class Shard {
             ServingHost host,
             ShardThread thread,
             Counters counters,
+            Waits waits,
             Heights heights,
             int shardCount) {
         this.inspector = inspector;
@@ -77,6 +79,7 @@ public final class Shard {
         var main = new Door(this, shardCount, null);
         Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
         this.writePace = new WritePace(this, main.usualDelay);
+        this.reassurance = new Reassurance(this, main, waits, sessions);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);

@@ -29,8 +29,14 @@ final class Window {
         }
     }
 
-    /** How long past its target a slice counts if nothing overtakes it. */
+    /**
+     * A window that has been shut this long past its target lets one sender in. If its slices are merely stuck, that one's
+     * will overtake them. To write them off by age would open the door to a whole new window just when the exchange is slowest.
+     */
     static final long WRITE_OFF_MICROS = 1_000_000;
+
+    /** No slice counts for longer, so that an idle node forgets them. */
+    private static final long MAX_AGE_MICROS = 20_000_000;
 
     /** The rate is a mean over at least this long, so that one pause does not close the window. */
     private static final long MIN_MEMORY_MICROS = 250_000;
@@ -41,6 +47,7 @@ final class Window {
     private long floorBytes;
     private long slackMicros;
     private long usedBytes;
+    private long issuedAtMicros;
     private double bytesPerMicro;
     private long ratedAtMicros;
     private long newestCertifiedMicros = Long.MIN_VALUE;
@@ -59,13 +66,27 @@ final class Window {
 
     /** The slice that is let in next may overfill it. It narrows, and at last closes, while the store is behind. */
     boolean hasRoom() {
-        return usedBytes < (floorBytes + bytesPerMicro * targetMicros()) * (1 - host.storePressure());
+        long targetMicros = targetMicros();
+        double pressure = host.storePressure();
+        return usedBytes < (floorBytes + bytesPerMicro * targetMicros) * (1 - pressure)
+                || (pressure < 1 && ratedAtMicros - issuedAtMicros >= targetMicros + WRITE_OFF_MICROS);
+    }
+
+    boolean isEmpty() {
+        return usedBytes == 0;
+    }
+
+    /** As of the last {@link #advanceTo}. */
+    long oldestAgeMicros() {
+        Ticket oldest = oldestFirst.peek();
+        return oldest == null ? 0 : ratedAtMicros - oldest.issuedAtMicros;
     }
 
     Ticket issue(Intake intake, SliceHeader header, int costBytes, long nowMicros) {
         var ticket = new Ticket(this, intake, header, costBytes, nowMicros);
         oldestFirst.add(ticket);
         usedBytes += costBytes;
+        issuedAtMicros = nowMicros;
         return ticket;
     }
 
@@ -85,11 +106,12 @@ final class Window {
     void advanceTo(long nowMicros) {
         bytesPerMicro /= 1 + (double) (nowMicros - ratedAtMicros) / memoryMicros();
         ratedAtMicros = nowMicros;
-        long targetMicros = targetMicros();
+        // Where queues are long, the leaders' delays also differ by more.
+        long marginMicros = (targetMicros() + usualDelay.excessMicros(nowMicros)) / 2;
         for (Ticket oldest; (oldest = oldestFirst.peek()) != null; oldestFirst.remove()) {
             if (!oldest.isReturned) {
-                boolean isOvertaken = newestCertifiedMicros > oldest.issuedAtMicros + targetMicros / 2;
-                if (!isOvertaken && nowMicros - oldest.issuedAtMicros < targetMicros + WRITE_OFF_MICROS) {
+                boolean isOvertaken = newestCertifiedMicros > oldest.issuedAtMicros + marginMicros;
+                if (!isOvertaken && nowMicros - oldest.issuedAtMicros < MAX_AGE_MICROS) {
                     return;
                 }
                 release(oldest);

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.proof.WaitReport;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     final List<Authentic> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
+    final List<Integer> announcedWaits = new ArrayList<>();
     final App customs;
     final App bank;
     /** Another member's app. */
@@ -293,6 +295,17 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public boolean submit(Authentic slice) {
         return !isReplicaFull && submitted.add(slice);
+    }
+
+    @Override
+    public WaitReport announceWait(int waitMillis) {
+        announcedWaits.add(waitMillis);
+        return reportOf(0, waitMillis);
+    }
+
+    /** Serving checks no signatures. */
+    WaitReport reportOf(int member, int waitMillis) {
+        return WaitReport.sign(seat.roster(), 0, member, bank.keys().signing(), nowMicros / 1000, waitMillis);
     }
 
     @Override

@@ -5,7 +5,8 @@ import org.tallystick.client.model.MemberChange.Reason;
 
 /**
  * Decides when acknowledgements are so late that the member in use may be censoring or overloaded. The client cannot see
- * whether the fault is that member's or a leader's, so it waits longer than a change of leader takes.
+ * whether the fault is that member's or a leader's, so it waits longer than a change of leader takes, and longer
+ * still while {@link Crowding} shows that all members are slow.
  */
 final class Lateness {
     private static final long PATIENCE_MICROS = 2 * Agenda.SECONDS;
@@ -32,6 +33,8 @@ final class Lateness {
     private long accusedAtMicros;
     private int sluggishSlices;
     private long sluggishSinceMicros;
+    /** By how much the latest slice was sluggish. */
+    private long sluggishByMicros;
 
     /** @param flights the outbox's own, oldest first */
     Lateness(Context context, Route route, Object accuser, Collection<Flight> flights, Runnable sendAllAgain) {
@@ -60,7 +63,11 @@ final class Lateness {
     void onLanded(Flight flight, boolean isAcknowledged) {
         if (isAcknowledged) {
             newestAcknowledgedMicros = Math.max(newestAcknowledgedMicros, flight.waitingSinceMicros);
-            if (context.now() - flight.waitingSinceMicros < patience.micros() / SLUGGISH_DIVISOR) {
+            if (flight.logged != null && !flight.isPinned()) {
+                route.crowding.onFreshBatch(flight.logged.proof().batch().header().timeMillis());
+            }
+            sluggishByMicros = context.now() - flight.waitingSinceMicros - patience.micros() / SLUGGISH_DIVISOR;
+            if (sluggishByMicros < 0) {
                 sluggishSlices = 0;
             } else if (sluggishSlices++ == 0) {
                 sluggishSinceMicros = context.now();
@@ -93,7 +100,12 @@ final class Lateness {
         long waitedMicros = context.now() - sinceMicros;
         long allowedMicros = patience.micros() * route.patienceFactor()
                 + (newestAcknowledgedMicros > sinceMicros ? LEADER_EXTRA_MICROS : 0);
-        if (waitedMicros > allowedMicros) {
+        if (isSluggish() && route.crowding.excuses(sluggishByMicros)) {
+            sluggishSlices = 0;
+        }
+        if (waitedMicros > allowedMicros && route.crowding.excuses(waitedMicros - allowedMicros)) {
+            route.withdraw(accuser);
+        } else if (waitedMicros > allowedMicros) {
             accuse("a publish has waited " + waitedMicros / Agenda.MILLIS + " ms for its acknowledgement");
         } else if (isSluggish() && route.patienceFactor() == 1) {
             accuse("its last " + sluggishSlices + " acknowledgements were all slow");
@@ -101,7 +113,8 @@ final class Lateness {
             route.withdraw(accuser);
         }
         // In case only the acknowledgement was lost, or there is nowhere better to go.
-        if (context.now() - Math.max(sinceMicros, resentAtMicros) > patience.micros()) {
+        long overdueMicros = context.now() - Math.max(sinceMicros, resentAtMicros) - patience.micros();
+        if (overdueMicros > 0 && !route.crowding.excuses(overdueMicros)) {
             resentAtMicros = context.now();
             sendAllAgain.run();
         }

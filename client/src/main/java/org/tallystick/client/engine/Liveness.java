@@ -148,7 +148,7 @@ final class Liveness {
             link.fail(Reason.FROZEN, detail);
         } else if (leftMicros > 0) {
             tick.setIn(leftMicros);
-        } else if (route.suspect(this, Reason.FROZEN, detail)) {
+        } else if (!route.crowding.excuses(-leftMicros) && route.suspect(this, Reason.FROZEN, detail)) {
             patience.ranOut();
         }
     }

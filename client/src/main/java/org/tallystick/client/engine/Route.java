@@ -32,6 +32,7 @@ final class Route {
 
     final int group;
     final Reputations reputations;
+    final Crowding crowding;
 
     private final Context context;
     private final @Nullable Link[] links;
@@ -46,6 +47,7 @@ final class Route {
         this.context = context;
         this.group = group;
         this.reputations = reputations;
+        this.crowding = new Crowding(context, group);
         this.links = new Link[context.roster.members().size()];
         this.search = new MemberSearch(context, this);
         this.liveness = new Liveness(context, this, search::considerGoingHome);
@@ -273,6 +275,9 @@ final class Route {
         if (uses(link)) {
             withdraw(liveness);
             liveness.onHeard(message);
+            if (message instanceof ToClient.Crowded notice) {
+                crowding.onNotice(link, notice);
+            }
         }
         for (Traffic user : users) {
             user.onMessage(link, message);

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.inspect;
 
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.consensus.message.Waiting;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.BitSet;
@@ -103,6 +105,10 @@ public final class Inspector {
             }
             case Relay relay -> publishers.inspect(relay, tagsSuffice, result);
             case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
+            case Waiting(WaitReport report) -> {
+                check(report.signer() == sender, "a report of a wait is another member's");
+                verifier.verify(seat.groupId(), report);
+            }
             case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
             case NewViews views -> {
                 for (NewView view : views.views()) {

@@ -17,7 +17,8 @@ public sealed interface PeerMessage extends Encodable
                 Rejoin,
                 HistoryQuery,
                 HistoryReply,
-                Doubt {
+                Doubt,
+                Waiting {
     Lane lane();
 
     /** True if it is of use only to a member that is keeping up. */
@@ -40,6 +41,7 @@ public sealed interface PeerMessage extends Encodable
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
             case Doubt.TYPE -> Doubt.readBody(in);
+            case Waiting.TYPE -> Waiting.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

@@ -256,6 +256,14 @@ public final class Verifier {
         verifyEndorsement(group, phase.statement(bundle, vote.leaves()), vote.endorsement());
     }
 
+    public void verify(int group, WaitReport report) throws InvalidProofException {
+        check(report.signer() < roster.members().size(), "the signer is not a member");
+        VerifyingKey key = group(group).node(report.signer()).keys().signing();
+        check(
+                cache.signatures().verifies(key, report.message(roster, group), report.signature()),
+                "a member's signature is wrong");
+    }
+
     public void verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
             throws InvalidProofException {
         MerklePath path = endorsement.path();

@@ -1,5 +1,7 @@
 package org.tallystick.ledger.wire;
 
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -219,6 +221,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** The whole group is overloaded, so resending or moving will not help. It takes a quorum's reports to show that. */
+    record Crowded(List<WaitReport> reports) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(18).list(reports);
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()));
@@ -240,6 +250,7 @@ public sealed interface ToClient extends Encodable {
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new Expired(SequenceProof.read(in));
             case 17 -> new Leaving();
+            case 18 -> new Crowded(in.list(Group.MAX_SIZE, WaitReport::read));
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

@@ -1,5 +1,7 @@
 package org.tallystick.node.clients;
 
+import java.util.function.IntFunction;
+import org.tallystick.ledger.proof.WaitReport;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,10 +26,12 @@ public final class ServingSupport implements ServingHost {
     private final Readers readers;
     private final DoubleSupplier storePressure;
     private final Statistics statistics;
+    private final IntFunction<WaitReport> announcer;
     private final AtomicLong waitingBytes = new AtomicLong();
 
-    public ServingSupport(ReplicaThread replica, Readers readers, DoubleSupplier storePressure, Statistics statistics) {
+    public ServingSupport(ReplicaThread replica, Readers readers, DoubleSupplier storePressure, Statistics statistics, IntFunction<WaitReport> announcer) {
         this.storePressure = storePressure;
+        this.announcer = announcer;
         slices = replica.newInbox();
         queries = replica.newInbox();
         this.readers = readers;
@@ -51,6 +55,11 @@ public final class ServingSupport implements ServingHost {
     @Override
     public double storePressure() {
         return storePressure.getAsDouble();
+    }
+
+    @Override
+    public WaitReport announceWait(int waitMillis) {
+        return announcer.apply(waitMillis);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.consensus.message.Waiting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -389,6 +391,14 @@ final class NodeProcess implements ServingEffects {
         @Override
         public double storePressure() {
             return store.pressure();
+    }
+
+    @Override
+        public WaitReport announceWait(int waitMillis) {
+            var waiting = Waiting.sign(
+                    machine.seat(), stage.founders().nodeKeys(machine.member()).signing(), machine.clock().dateMillis(), waitMillis);
+            broadcast(waiting);
+            return waiting.report();
         }
 
         /** The few simulated apps would never wait at a door of the usual size. */

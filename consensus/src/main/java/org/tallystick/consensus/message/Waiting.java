@@ -1,0 +1,30 @@
+package org.tallystick.consensus.message;
+
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.proof.WaitReport;
+
+/** Says that the sender's clients wait unusually long. Its peers show that to theirs, who then know that moving is no use. */
+public record Waiting(WaitReport report) implements PeerMessage {
+    static final int TYPE = 13;
+
+    public static Waiting sign(Seat seat, SigningKey key, long timeMillis, int waitMillis) {
+        return new Waiting(WaitReport.sign(seat.roster(), seat.groupId(), seat.member(), key, timeMillis, waitMillis));
+    }
+
+    @Override
+    public Lane lane() {
+        return Lane.VIEWS;
+    }
+
+    static Waiting readBody(ByteReader in) {
+        return new Waiting(WaitReport.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).put(report);
+    }
+}

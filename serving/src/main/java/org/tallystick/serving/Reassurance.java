@@ -1,0 +1,85 @@
+package org.tallystick.serving;
+
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.wire.ToClient;
+
+/**
+ * Keeps a shard's publishers from making an overload worse. To a client, a full exchange looks like a slow or frozen member,
+ * and thousands would resend and move at once. So they are shown that other members' clients wait just as long.
+ */
+final class Reassurance {
+    static final long TICK_MICROS = 250_000;
+    /** Below the shortest wait that a client ever holds against its member. */
+    private static final long UNUSUAL_MICROS = 300_000;
+
+    private static final long NOTICE_GAP_MICROS = 1_000_000;
+    /** A slice that has been written off still waits, though the door no longer knows of it. */
+    private static final long LATELY_MICROS = 5_000_000;
+
+    private final Shard shard;
+    private final Door mainDoor;
+    private final Waits waits;
+    private final Collection<Session> sessions;
+    private final Reply pong = new Reply(new ToClient.Pong(0));
+    private boolean isTickSet;
+    private long nextNoticeMicros = Long.MIN_VALUE;
+
+    /** @param mainDoor only its wait is reported, since a liar's apps can jam their own door at every node */
+    Reassurance(Shard shard, Door mainDoor, Waits waits, Collection<Session> sessions) {
+        this.shard = shard;
+        this.mainDoor = mainDoor;
+        this.waits = waits;
+        this.sessions = sessions;
+    }
+
+    /** Call whenever a slice arrives. A shard without any has no timer. */
+    void start() {
+        if (!isTickSet) {
+            isTickSet = true;
+            shard.thread.schedule(TICK_MICROS, this::onTick);
+        }
+    }
+
+    private void onTick() {
+        isTickSet = false;
+        shard.readClock();
+        boolean isBusy = false;
+        boolean hasWaiting = false;
+        for (Door door : shard.doors) {
+            door.admit();
+            isBusy |= !door.isIdle();
+            hasWaiting |= door.waitingBytes > 0;
+        }
+        long waitMicros = mainDoor.longestWaitMicros();
+        if (waitMicros > UNUSUAL_MICROS) {
+            waits.measured(waitMicros, shard.nowMicros);
+        }
+        ToClient.Crowded notice = shard.nowMicros >= nextNoticeMicros ? waits.notice(shard.nowMicros) : null;
+        if (notice != null) {
+            nextNoticeMicros = shard.nowMicros + NOTICE_GAP_MICROS;
+            tell(new Reply(notice));
+        } else if (hasWaiting) {
+            tell(null);
+        }
+        if (isBusy) {
+            start();
+        }
+        shard.settle();
+    }
+
+    /** A connection that is not being read would get no answer to its pings, so it is answered unasked. */
+    private void tell(@Nullable Reply notice) {
+        for (Session session : sessions) {
+            Intake intake = session.publishing.intake;
+            if (!session.isWritable()) {
+                continue;
+            }
+            if (notice != null && intake.hasWaitedSince(shard.nowMicros - LATELY_MICROS)) {
+                session.send(notice);
+            } else if (intake.isPaused()) {
+                session.send(pong);
+            }
+        }
+    }
+}
