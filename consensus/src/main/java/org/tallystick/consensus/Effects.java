@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.Flush;
@@ -9,6 +8,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.message.Waiting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 

@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.consensus.message.Waiting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -17,6 +16,7 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;

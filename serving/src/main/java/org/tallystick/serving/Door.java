@@ -10,8 +10,9 @@ import org.tallystick.ledger.log.Limits;
  * Admission control. What the exchange cannot certify promptly waits here, where it delays only its sender, and
  * not in the queues of leaders, links and disks, where it would delay everyone and get leaders deposed.
  *
- * <p>There are two ways in. Each connection may have a little in the ordinary window, which closes only when the exchange
- * is overloaded by such traffic alone. The rest goes through the bulk window, which closes as soon as a queue forms, if
+ * <p>There are two ways in. Each connection may put a little into the ordinary window, and whatever is its {@link Habit}.
+ * That window closes only when the exchange is overloaded by such traffic alone, and then all wait about equally long.
+ * The rest goes through the bulk window, which closes as soon as a queue forms, if
  * {@link TrafficMix} says that bulk is the cause. So a flood gets the capacity that is left, and ordinary traffic hardly
  * waits behind it.
  *
@@ -29,6 +30,12 @@ final class Door {
     static final int GUEST_DIVISOR = 4;
 
     private static final long TICK_MICROS = 50_000;
+    /**
+     * In an overload each window gets a part of the capacity in proportion to its floor. So the floor is at least what
+     * usually passes in this time, or a busy member's clients would do all the waiting.
+     */
+    private static final long HABITUAL_FLOOR_MICROS = 100_000;
+
     private static final double EARNINGS_MEMORY_MICROS = 2_000_000;
 
     final Window ordinary;
@@ -37,6 +44,7 @@ final class Door {
     long waitingBytes;
 
     private final Shard shard;
+    private final Habit ordinaryHabit = new Habit(0);
     private final int ordinaryFloorBytes;
     private final int bulkFloorBytes;
     private final long maxWaitingBytes;
@@ -108,14 +116,21 @@ final class Door {
         }
     }
 
+    void onOrdinary(int costBytes) {
+        ordinaryHabit.add(costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom(), shard.nowMicros);
+    }
+
     void onCertified(Window.Ticket ticket) {
         usualDelay.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
         earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
+        ordinary.onOvertakenBy(ticket);
         ticket.window.onCertified(ticket);
     }
 
     /** Call whenever room may have come free. */
     void admit() {
+        long habitualBytes = (long) (ordinaryHabit.bytesPerMicro() * HABITUAL_FLOOR_MICROS);
+        ordinary.resize(Math.max(ordinaryFloorBytes, habitualBytes), ORDINARY_SLACK_MICROS);
         resizeBulk();
         ordinary.advanceTo(shard.nowMicros);
         bulk.advanceTo(shard.nowMicros);

@@ -19,6 +19,9 @@ final class Intake {
     /** A slice costs the exchange work that does not depend on its size. */
     private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
 
+    /** Less than it takes an ordinary slice to be overtaken. */
+    private static final long SLOW_MICROS = 100_000;
+
     private record Arrival(Authentic slice, long atMicros) {}
 
     long bulkBytes;
@@ -26,28 +29,32 @@ final class Intake {
     private final Session session;
     private final Shard shard;
     private final Door door;
+    private final Habit habit;
     /** By digest, oldest first. */
     private final SequencedMap<Digest, Arrival> waiting = new LinkedHashMap<>(2);
 
     private final List<Window.Ticket> tickets = new ArrayList<>(2);
     private long ordinaryBytes;
     private long waitingBytes;
-    private long offeredAtMicros = Long.MIN_VALUE;
+    private long slowAtMicros = Long.MIN_VALUE;
     private boolean isPaused;
 
     Intake(Session session, Door door) {
         this.session = session;
         this.shard = session.shard;
         this.door = door;
+        shard.readClock();
+        habit = new Habit(shard.nowMicros);
     }
 
     /** False if there is no room for it even to wait. */
     boolean offer(Authentic slice) {
-        offeredAtMicros = shard.nowMicros;
         shard.reassurance.start();
         int costBytes = costOf(slice);
-        boolean isOrdinary = isWithinShare(costBytes);
-        if (waiting.isEmpty() && door.isOpen(isOrdinary)) {
+        boolean isOrdinary = isOrdinary(slice);
+        boolean isHeld = !waiting.isEmpty() || !door.isOpen(isOrdinary);
+        habit.add(slice.submission().sizeBytes(), isHeld, shard.nowMicros);
+        if (!isHeld) {
             return submit(slice, costBytes, isOrdinary ? door.ordinary : door.bulk);
         }
         Digest digest = slice.submission().slice().digest();
@@ -73,7 +80,11 @@ final class Intake {
     }
 
     boolean hasWaitedSince(long micros) {
-        return offeredAtMicros > micros || !waiting.isEmpty() || !tickets.isEmpty();
+        return slowAtMicros > micros || !waiting.isEmpty() || (!tickets.isEmpty() && isSlow(tickets.getFirst()));
+    }
+
+    private boolean isSlow(Window.Ticket ticket) {
+        return shard.nowMicros - ticket.issuedAtMicros > SLOW_MICROS;
     }
 
     /** Only while it has something waiting. */
@@ -82,7 +93,7 @@ final class Intake {
     }
 
     boolean isNextOrdinary() {
-        return isWithinShare(costOf(waiting.firstEntry().getValue().slice));
+        return isOrdinary(waiting.firstEntry().getValue().slice);
     }
 
     /** Its turn at the ordinary window. Were it one slice a turn, a busy publisher would wait many turns. */
@@ -118,6 +129,13 @@ final class Intake {
             return false;
         }
         shard.counters.slicesTaken.increment();
+        if (window.equals(door.ordinary)) {
+            door.onOrdinary(costBytes);
+            int bytes = slice.submission().sizeBytes();
+            if (habit.covers(bytes, shard.nowMicros)) {
+                habit.spend(bytes, shard.nowMicros);
+            }
+        }
         Window.Ticket ticket = window.issue(this, slice.submission().header(), costBytes, shard.nowMicros);
         tickets.add(ticket);
         countInWindow(ticket, costBytes);
@@ -140,6 +158,7 @@ final class Intake {
     }
 
     void onReturned(Window.Ticket ticket) {
+        slowAtMicros = isSlow(ticket) ? shard.nowMicros : slowAtMicros;
         tickets.remove(ticket);
         countInWindow(ticket, -ticket.costBytes);
     }
@@ -147,7 +166,8 @@ final class Intake {
     /** P5: a node without a quorum takes no publishes. */
     void refuseWaiting() {
         waiting.values()
-                .forEach(each -> session.publishing.refuse(each.slice.submission().header(), Refusal.UNAVAILABLE));
+                .forEach(each ->
+                        session.publishing.refuse(each.slice.submission().header(), Refusal.UNAVAILABLE));
         dropWaiting();
     }
 
@@ -190,8 +210,9 @@ final class Intake {
         }
     }
 
-    private boolean isWithinShare(int costBytes) {
-        return ordinaryBytes + costBytes <= shard.doorSizes.ordinaryShareBytes();
+    private boolean isOrdinary(Authentic slice) {
+        return ordinaryBytes + costOf(slice) <= shard.doorSizes.ordinaryShareBytes()
+                || habit.covers(slice.submission().sizeBytes(), shard.nowMicros);
     }
 
     private static int costOf(Authentic slice) {

@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -73,8 +73,8 @@ public final class Serving {
             }
         }
         for (ShardThread thread : threads) {
-            mailboxes.add(new Mailbox(
-                    new Shard(seat, inspector, history, host, thread, counters, waits, heights.copy(), threads.size())));
+            mailboxes.add(new Mailbox(new Shard(
+                    seat, inspector, history, host, thread, counters, waits, heights.copy(), threads.size())));
         }
     }
 

@@ -1,12 +1,12 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.Effects;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 

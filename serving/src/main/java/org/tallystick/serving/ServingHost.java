@@ -1,11 +1,11 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.proof.WaitReport;
 
 /** What serving needs from its node. Every method is called from the shards' threads, and none may block. */
 public interface ServingHost {

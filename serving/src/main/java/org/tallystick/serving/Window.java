@@ -92,8 +92,13 @@ final class Window {
 
     void onCertified(Ticket ticket) {
         bytesPerMicro += (double) ticket.costBytes / memoryMicros();
-        newestCertifiedMicros = Math.max(newestCertifiedMicros, ticket.issuedAtMicros);
+        onOvertakenBy(ticket);
         release(ticket);
+    }
+
+    /** The ticket may be another window's. */
+    void onOvertakenBy(Ticket certified) {
+        newestCertifiedMicros = Math.max(newestCertifiedMicros, certified.issuedAtMicros);
     }
 
     void release(Ticket ticket) {

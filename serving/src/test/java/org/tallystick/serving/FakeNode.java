@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.proof.WaitReport;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,6 +46,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;

@@ -1,13 +1,9 @@
 package org.tallystick.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.machine.Spindle;
 import org.tallystick.simulator.world.Milestone;
@@ -15,7 +11,9 @@ import org.tallystick.simulator.world.Milestone;
 class OverloadTest extends Story {
     private final Topic wide = topicOf("wide", 28);
     private final Spindle disk = new Spindle(1L << 40);
-    private final List<PublisherApp> desks = IntStream.range(0, 42).mapToObj(i -> exchange.publisherAt(i % 7, true)).toList();
+    private final List<PublisherApp> desks = IntStream.range(0, 42)
+            .mapToObj(i -> exchange.publisherAt(i % 7, true))
+            .toList();
     private int trades;
 
     private void trade(int seconds) {
@@ -27,7 +25,11 @@ class OverloadTest extends Story {
                 dice.oneOf(desks).publish(wide, dice.nextInt(28), "trade " + trades++, 2000);
                 exchange.runFor(SECOND / 100);
             }
-            System.out.println(nowMicros() / SECOND + " acked " + (exchange.count(Milestone.MESSAGE_ACKNOWLEDGED) - a) + " backlog " + (trades - exchange.count(Milestone.MESSAGE_ACKNOWLEDGED)) + " views " + exchange.count(Milestone.VIEW_CHANGE) + " moves " + exchange.count(Milestone.CLIENT_CHANGED_MEMBER) + " resent " + exchange.count(Milestone.SLICE_RESENT) + " wall " + (System.nanoTime() - w) / 1000000);
+            System.out.println(nowMicros() / SECOND + " acked " + (exchange.count(Milestone.MESSAGE_ACKNOWLEDGED) - a)
+                    + " backlog " + (trades - exchange.count(Milestone.MESSAGE_ACKNOWLEDGED)) + " views "
+                    + exchange.count(Milestone.VIEW_CHANGE) + " moves "
+                    + exchange.count(Milestone.CLIENT_CHANGED_MEMBER) + " resent "
+                    + exchange.count(Milestone.SLICE_RESENT) + " wall " + (System.nanoTime() - w) / 1000000);
         }
     }
 

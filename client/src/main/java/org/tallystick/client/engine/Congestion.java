@@ -5,7 +5,7 @@ package org.tallystick.client.engine;
  * gather into larger ones. So an exchange that falls behind gets less work for each message, and not ever more slices to
  * time and resend. One late leader does not count, as long as the others answer.
  *
- * <p>A partition with nothing out may send besides, once its messages have gathered. Otherwise a busy publisher's many
+ * <p>A partition may send besides once its messages have gathered: the more of them, the more slices it has out. Otherwise a busy publisher's many
  * partitions would take turns at the few slices, and each message would wait several slow round trips.
  */
 final class Congestion {
@@ -17,6 +17,10 @@ final class Congestion {
     private int slices;
 
     private long sinceMicros;
+
+    static int messagesToGather(int slicesOut) {
+        return slicesOut == 0 ? GATHERED_MESSAGES : 8 * GATHERED_MESSAGES;
+    }
 
     void onCut(long nowMicros) {
         if (slices == 0) {

@@ -106,7 +106,7 @@ final class Lane extends Line.Item<Lane> {
 
     /** See {@link Congestion}. */
     boolean hasGathered() {
-        return queue.size() >= Congestion.GATHERED_MESSAGES && pipeline.isEmpty() && resends.isEmpty();
+        return queue.size() >= Congestion.messagesToGather(pipeline.size()) && resends.isEmpty();
     }
 
     private List<Pending> take(int maxBytes) {

@@ -64,7 +64,8 @@ final class Lateness {
         if (isAcknowledged) {
             newestAcknowledgedMicros = Math.max(newestAcknowledgedMicros, flight.waitingSinceMicros);
             if (flight.logged != null && !flight.isPinned()) {
-                route.crowding.onFreshBatch(flight.logged.proof().batch().header().timeMillis());
+                route.crowding.onFreshBatch(
+                        flight.logged.proof().batch().header().timeMillis());
             }
             sluggishByMicros = context.now() - flight.waitingSinceMicros - patience.micros() / SLUGGISH_DIVISOR;
             if (sluggishByMicros < 0) {

@@ -59,6 +59,7 @@ final class Outbox implements Traffic {
     private final Agenda.Alarm pumpLater;
     private final Lateness lateness;
     private final Pace pace = new Pace();
+    private final Gathering gathering = new Gathering();
     private final Congestion congestion = new Congestion();
     /** Lanes that may be able to go past congestion. */
     private final Set<Lane> gathered = new LinkedHashSet<>(2);
@@ -69,6 +70,9 @@ final class Outbox implements Traffic {
     private int inFlightBytes;
     private int extraFlights;
     private boolean hasUnsent;
+    /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
+    private boolean isWindowTight;
+
     private long signedAtMicros;
     private long heldUntilMicros = Long.MIN_VALUE;
     private long holdMicros = FIRST_HOLD_MICROS;
@@ -130,7 +134,8 @@ final class Outbox implements Traffic {
         if (writer == null) {
             return;
         }
-        long dueMicros = Math.max(heldUntilMicros, flights.isEmpty() ? context.now() : signedAtMicros + pace.micros());
+        long gapMicros = Math.max(pace.micros(), isWindowTight ? 0 : gathering.micros());
+        long dueMicros = Math.max(heldUntilMicros, flights.isEmpty() ? context.now() : signedAtMicros + gapMicros);
         if (context.now() < dueMicros) {
             pumpLater.setIn(dueMicros - context.now());
             return;
@@ -149,9 +154,11 @@ final class Outbox implements Traffic {
 
     private List<Flight> cut() {
         var fresh = new ArrayList<Flight>(1);
+        isWindowTight = false;
         for (Lane lane; (lane = nextLane()) != null; ) {
             int neededBytes = lane.nextCostBytes();
             if (inFlightBytes >= window.bytes() || neededBytes > SendWindow.MAX_BYTES - inFlightBytes) {
+                isWindowTight = true;
                 break;
             }
             ready.leave(lane);
@@ -328,7 +335,11 @@ final class Outbox implements Traffic {
             pace.onAcknowledged(context.now() - flight.waitingSinceMicros);
             congestion.onAcknowledged(context.now() - flight.waitingSinceMicros);
             if (!flight.isPinned()) {
-                window.onAcknowledged(flight.costBytes(), context.now() - flight.cutAtMicros);
+                long tookMicros = context.now() - flight.cutAtMicros;
+                gathering.onAcknowledged(tookMicros);
+                // A wait that all members' clients share is not this publisher's doing.
+                boolean isShared = window.isQueued(tookMicros) && route.crowding.excuses(tookMicros);
+                window.onAcknowledged(flight.costBytes(), tookMicros, isShared);
             }
         }
         lateness.onLanded(flight, isAcknowledged);

@@ -12,7 +12,7 @@ final class SendWindow {
     /** Less than a node lets wait for one connection before it stops reading. */
     static final int MAX_BYTES = 4 * Limits.MIB;
 
-    private static final long SLACK_MICROS = 200 * Agenda.MILLIS;
+    private static final long SLACK_MICROS = 500 * Agenda.MILLIS;
 
     private int bytes = MAX_BYTES;
     /** The distance, as far as it is known. Only a longer wait than it explains is a queue. */
@@ -20,9 +20,18 @@ final class SendWindow {
 
     /** Only for new messages: a resend is answered from the log, sooner than anything can be logged. */
     void onAcknowledged(int sliceBytes, long tookMicros) {
+        onAcknowledged(sliceBytes, tookMicros, false);
+    }
+
+    /** @param isShared whether the whole group is known to be that slow */
+    void onAcknowledged(int sliceBytes, long tookMicros, boolean isShared) {
         fastestMicros = Math.min(fastestMicros, tookMicros);
-        boolean hasQueued = tookMicros > 2 * fastestMicros + SLACK_MICROS;
+        boolean hasQueued = isQueued(tookMicros) && !isShared;
         bytes = hasQueued ? Math.max(MIN_BYTES, bytes - sliceBytes / 2) : Math.min(MAX_BYTES, bytes + sliceBytes / 2);
+    }
+
+    boolean isQueued(long tookMicros) {
+        return tookMicros > 2 * fastestMicros + SLACK_MICROS;
     }
 
     int bytes() {

@@ -1,7 +1,5 @@
 package org.tallystick.consensus.inspect;
 
-import org.tallystick.ledger.proof.WaitReport;
-import org.tallystick.consensus.message.Waiting;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.BitSet;
@@ -29,6 +27,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
@@ -42,6 +41,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.proof.WaitReport;
 
 /**
  * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this

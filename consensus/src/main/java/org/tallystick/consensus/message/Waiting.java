@@ -1,9 +1,9 @@
 package org.tallystick.consensus.message;
 
-import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.proof.WaitReport;
 
 /** Says that the sender's clients wait unusually long. Its peers show that to theirs, who then know that moving is no use. */

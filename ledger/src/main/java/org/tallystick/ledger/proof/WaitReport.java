@@ -30,7 +30,11 @@ public record WaitReport(int signer, long timeMillis, int waitMillis, Signature 
     private static byte[] message(Roster roster, int group, int signer, long timeMillis, int waitMillis) {
         return Purpose.WAIT.message(
                 roster.exchange(),
-                out -> out.u32(roster.epoch()).u16(group).u8(signer).i64(timeMillis).u32(waitMillis));
+                out -> out.u32(roster.epoch())
+                        .u16(group)
+                        .u8(signer)
+                        .i64(timeMillis)
+                        .u32(waitMillis));
     }
 
     public static WaitReport read(ByteReader in) {

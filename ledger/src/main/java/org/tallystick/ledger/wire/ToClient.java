@@ -1,7 +1,5 @@
 package org.tallystick.ledger.wire;
 
-import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -20,6 +18,8 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Group;
 
 /**
  * What a node sends a client, one to a frame of at most {@link Limits#MAX_FRAME_BYTES}. Decoding proves nothing: a proof

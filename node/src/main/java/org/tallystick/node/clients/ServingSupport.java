@@ -1,15 +1,15 @@
 package org.tallystick.node.clients;
 
-import java.util.function.IntFunction;
-import org.tallystick.ledger.proof.WaitReport;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.node.work.Inbox;
 import org.tallystick.node.work.Readers;
 import org.tallystick.node.work.ReplicaThread;
@@ -29,7 +29,12 @@ public final class ServingSupport implements ServingHost {
     private final IntFunction<WaitReport> announcer;
     private final AtomicLong waitingBytes = new AtomicLong();
 
-    public ServingSupport(ReplicaThread replica, Readers readers, DoubleSupplier storePressure, Statistics statistics, IntFunction<WaitReport> announcer) {
+    public ServingSupport(
+            ReplicaThread replica,
+            Readers readers,
+            DoubleSupplier storePressure,
+            Statistics statistics,
+            IntFunction<WaitReport> announcer) {
         this.storePressure = storePressure;
         this.announcer = announcer;
         slices = replica.newInbox();

@@ -1,7 +1,5 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.ledger.proof.WaitReport;
-import org.tallystick.consensus.message.Waiting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,12 +24,14 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
@@ -391,12 +391,15 @@ final class NodeProcess implements ServingEffects {
         @Override
         public double storePressure() {
             return store.pressure();
-    }
+        }
 
-    @Override
+        @Override
         public WaitReport announceWait(int waitMillis) {
             var waiting = Waiting.sign(
-                    machine.seat(), stage.founders().nodeKeys(machine.member()).signing(), machine.clock().dateMillis(), waitMillis);
+                    machine.seat(),
+                    stage.founders().nodeKeys(machine.member()).signing(),
+                    machine.clock().dateMillis(),
+                    waitMillis);
             broadcast(waiting);
             return waiting.report();
         }
