@@ -124,6 +124,10 @@ final class Door {
         usualDelay.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
         earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
         ordinary.onOvertakenBy(ticket);
+        // Small slices may pass a flood's large ones, and must not get those written off.
+        if (ticket.costBytes >= TrafficMix.LARGE_SLICE_BYTES) {
+            bulk.onOvertakenBy(ticket);
+        }
         ticket.window.onCertified(ticket);
     }
 

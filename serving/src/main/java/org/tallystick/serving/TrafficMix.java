@@ -9,7 +9,7 @@ import org.tallystick.ledger.log.Limits;
  */
 final class TrafficMix {
     private static final double SMALL_SLICE_BYTES = 4 * Limits.KIB;
-    private static final double LARGE_SLICE_BYTES = 16 * Limits.KIB;
+    static final double LARGE_SLICE_BYTES = 16 * Limits.KIB;
     private static final double MEMORY_MICROS = 250_000;
 
     private double bytes;

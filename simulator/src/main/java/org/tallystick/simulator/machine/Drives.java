@@ -45,6 +45,7 @@ public final class Drives {
     private SimulatedIndex index = new SimulatedIndex(power);
     private long syncMicros = 500;
     private @Nullable Spindle spindle;
+    private long longestChoreMicros = World.SECOND;
     private long writingUntilMicros;
     private Fault comingFault = Fault.POWER_LOSS;
     private boolean isRotten;
@@ -138,7 +139,9 @@ public final class Drives {
         syncMicros = micros;
     }
 
+    /** From now on that device is its only limit: the store's chores are prompt. */
     public void putOn(Spindle device) {
+        longestChoreMicros = World.MILLISECOND;
         spindle = device;
     }
 
@@ -152,7 +155,7 @@ public final class Drives {
     }
 
     long drawBackgroundMicros() {
-        return stage.dice().anyScale(100, World.SECOND);
+        return stage.dice().anyScale(100, longestChoreMicros);
     }
 
     /** Arranges for the node to stop in the midst of its writing: by a power loss, a kill or a failed sync. */
