@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
@@ -42,6 +43,11 @@ abstract class Story {
     final PublisherApp desk = exchange.publisherAt(CUSTOMS, true);
 
     Story() {
+        this(_ -> {});
+    }
+
+    Story(Consumer<Machine> beforeStart) {
+        exchange.machines().forEach(beforeStart);
         exchange.startAll();
         releases = topicOf("releases", 1);
     }

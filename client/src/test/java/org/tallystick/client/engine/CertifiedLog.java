@@ -36,6 +36,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -77,6 +78,10 @@ final class CertifiedLog {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    WaitReport reportOf(int member, long timeMillis, int waitMillis) {
+        return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
     }
 
     /** One range for each batch. */

@@ -8,6 +8,7 @@ import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.serving.DoorSizes;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.Violation;
 import org.tallystick.simulator.world.Fault;
@@ -18,6 +19,9 @@ import org.tallystick.storage.StorageException;
 
 /** One member's computer. It outlives the node processes that run on it. */
 public final class Machine {
+    /** The few simulated apps would never wait at a door of the usual size. */
+    private static final DoorSizes NARROW_DOOR = new DoorSizes(6_000, 8_000, 4_000);
+
     private final Stage stage;
     private final World world;
     private final Seat seat;
@@ -29,6 +33,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private boolean isHiddenFromApps;
     private boolean hasRun;
+    private DoorSizes doorSizes;
     private DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** A second machine for one member is its twin. */
@@ -40,6 +45,7 @@ public final class Machine {
         name = stage.founders().nameOf(member) + (isTwin ? "'" : "");
         clock = new Clock(world, stage.dice().nextDouble(0.95, 1.05));
         drives = new Drives(stage, seat, name);
+        doorSizes = member % 2 == 0 ? DoorSizes.DEFAULT : NARROW_DOOR;
         stage.network().add(this);
     }
 
@@ -100,6 +106,15 @@ public final class Machine {
     /** What its replica is told. The simulated disk itself has no limit. */
     public void setDiskSpace(DiskSpace space) {
         diskSpace = space;
+    }
+
+    /** From its next start on. */
+    public void setDoorSizes(DoorSizes sizes) {
+        doorSizes = sizes;
+    }
+
+    DoorSizes doorSizes() {
+        return doorSizes;
     }
 
     DiskSpace diskSpace() {

@@ -54,7 +54,6 @@ import org.tallystick.storage.Store;
  * threads are events with random delays.
  */
 final class NodeProcess implements ServingEffects {
-    private static final DoorSizes NARROW_DOOR = new DoorSizes(6_000, 8_000, 4_000);
 
     private final Stage stage;
     private final World world;
@@ -404,10 +403,9 @@ final class NodeProcess implements ServingEffects {
             return waiting.report();
         }
 
-        /** The few simulated apps would never wait at a door of the usual size. */
         @Override
         public DoorSizes doorSizes() {
-            return machine.member() % 2 == 0 ? DoorSizes.DEFAULT : NARROW_DOOR;
+            return machine.doorSizes();
         }
 
         @Override
