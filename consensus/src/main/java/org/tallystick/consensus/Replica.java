@@ -49,6 +49,7 @@ public final class Replica {
     private final Settlement settlement;
     private final Rounds rounds;
     private final Ordering ordering;
+    private final DeferredProposals deferred;
     private final Proposer proposer;
     private final CatchUp catchUp;
     private final ViewChanges viewChanges;
@@ -85,6 +86,7 @@ public final class Replica {
         settlement = new Settlement(context, partitions, requests, heartbeats, accusations);
         rounds = new Rounds(seat.size());
         ordering = new Ordering(context, partitions, rounds, settlement);
+        deferred = new DeferredProposals(context, ordering);
         proposer = new Proposer(context, partitions, rounds, ordering);
         catchUp = new CatchUp(context, partitions, heights, peers, settlement);
         viewChanges = new ViewChanges(context, peers);
@@ -152,9 +154,7 @@ public final class Replica {
             case Waiting waiting -> context.effects.waitReported(waiting.report());
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
-                if (context.canTakeProposals()) {
-                    ordering.onProposal(sender, proposal, inspected.admitted());
-                }
+                deferred.takeOrDefer(sender, proposal, inspected.admitted());
             }
             case Envelope envelope -> onEnvelope(envelope);
             case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
@@ -252,6 +252,7 @@ public final class Replica {
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
+        deferred.resume();
         followUpChanges();
         if (context.now >= nextTickAt()) {
             tick();

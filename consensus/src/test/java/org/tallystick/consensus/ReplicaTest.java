@@ -98,6 +98,21 @@ class ReplicaTest {
     }
 
     @Test
+    void storesThatAreFullForAMomentCostNoLeaderItsPlace() {
+        group.createPartitions(PARTITIONS.size());
+        List<MemoryGroup.Host> full = group.hosts.subList(4, 7);
+        full.forEach(host -> host.replica.setStoreFull(true));
+        group.submit(0, 0, 0, PARTITIONS, new byte[100]);
+        group.runFor(SECOND / 5);
+        assertThat(PARTITIONS).allMatch(id -> group.hosts.getFirst().height(id) == 0);
+
+        full.forEach(host -> host.replica.setStoreFull(false));
+
+        assertThat(publish(1)).isLessThan(SECOND / 5);
+        assertThat(status(0).leaderChanges()).isZero();
+    }
+
+    @Test
     void aWipedMemberAbstainsThenVotesAndLeadsAgain() {
         group.createPartitions(PARTITIONS.size());
         publish(0);
