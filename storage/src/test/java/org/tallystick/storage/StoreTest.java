@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -72,6 +73,23 @@ class StoreTest {
                 .toList());
 
         assertThat(store.read(1, 0, Integer.MAX_VALUE).orElseThrow().batches()).hasSize(15);
+    }
+
+    @Test
+    void aFrameThatIsWrittenInPiecesSurvivesAPowerCut() {
+        machine.options = new StoreOptions(4096, Limits.MIB, 0, 100 * Limits.MIB);
+        var script = new ArrayList<>(traffic.messages(1, 2));
+        script.add(traffic.certified(IntStream.range(0, 11)
+                .mapToObj(_ -> traffic.batch(1, 0, new byte[700_001]))
+                .toList()));
+        script.addAll(traffic.messages(1, 2));
+        script.forEach(machine.start()::appendAndSync);
+        machine.losePower();
+
+        Store store = machine.start();
+
+        Model.of(script).assertRecovered(store.recovered());
+        Model.of(script).assertHistory(store, new Random(1));
     }
 
     @Test

@@ -2,7 +2,9 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
@@ -13,7 +15,11 @@ import org.tallystick.storage.device.Spares;
 /** Appends frames, each with one write and one sync. One thread appends, and not again after a failure. */
 public final class JournalWriter {
     private static final int BUFFER_BYTES = 64 * Limits.KIB;
-    private static final int MAX_KEPT_BUFFER_BYTES = 8 * Limits.MIB;
+    /**
+     * A larger frame is written in pieces. A node that is behind has frames of a hundred megabytes, and fresh memory for one
+     * takes so long to get that the next would be larger still.
+     */
+    private static final int PIECE_BYTES = 2 * Limits.MIB;
 
     /** Zeros pay only if this many frames share the slow sync that writes them. */
     private static final int MIN_FRAMES_PER_PREWRITE = 8;
@@ -27,12 +33,15 @@ public final class JournalWriter {
     private final PublisherNumbers publishers;
     private final byte[] zeros;
     private final SegmentSupply supply;
-    private ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
+    private final CRC32C checksum = new CRC32C();
+    private final ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
     private long sequence;
     private volatile int segment;
     private int offset;
     private long fileBytes;
     private int usualFrameBytes;
+    /** How much of the present frame has left the buffer. */
+    private int writtenBytes;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
     public JournalWriter(
@@ -75,28 +84,10 @@ public final class JournalWriter {
             offset = 0;
             fileBytes = ready.fileBytes();
         }
-        Frame frame = encode(records);
-        int frameBytes = frame.header().frameBytes();
-        usualFrameBytes += (frameBytes - usualFrameBytes) / 16;
-        // A sync that grows the file also commits the file system's own journal, and takes about twice as long.
-        if (offset + frameBytes > fileBytes
-                && usualFrameBytes <= options.prewriteBytes() / MIN_FRAMES_PER_PREWRITE
-                && !disk.isStrained()) {
-            buffer.raw(zeros, 0, options.prewriteBytes());
-        }
-        writeAndSync(Segments.name(segment));
-        fileBytes = Math.max(fileBytes, (long) offset + buffer.size());
-        offset += frameBytes;
-        sequence++;
-        if (buffer.size() > MAX_KEPT_BUFFER_BYTES) {
-            buffer = new ByteWriter(BUFFER_BYTES);
-        }
-        return frame;
-    }
-
-    private void writeAndSync(String file) throws IOException {
+        String file = Segments.name(segment);
+        Frame frame;
         try {
-            disk.write(file, offset, ByteBuffer.wrap(buffer.array(), 0, buffer.size()));
+            frame = write(file, records);
             // A crash before this returns leaves at most this frame torn: no earlier frame shares a block with it.
             disk.sync(file);
         } catch (IOException failure) {
@@ -108,26 +99,62 @@ public final class JournalWriter {
             }
             throw failure;
         }
+        fileBytes = Math.max(fileBytes, (long) offset + writtenBytes);
+        offset += frame.header().frameBytes();
+        sequence++;
+        return frame;
     }
 
-    private Frame encode(List<JournalRecord> records) {
+    private Frame write(String file, List<JournalRecord> records) throws IOException {
         buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
+        checksum.reset();
+        writtenBytes = 0;
         int[] bounds = new int[records.size() + 1];
         bounds[0] = buffer.size();
+        byte[] firstBlock = null;
         var codec = new RecordCodec(publishers);
         for (int i = 0; i < records.size(); i++) {
+            if (buffer.size() >= PIECE_BYTES) {
+                firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), options.blockBytes()) : firstBlock;
+                writeWholeBlocks(file);
+            }
+            int from = buffer.size();
             codec.write(buffer, records.get(i));
-            bounds[i + 1] = buffer.size();
+            checksum.update(buffer.array(), from, buffer.size() - from);
+            bounds[i + 1] = writtenBytes + buffer.size();
         }
-        int bodyBytes = buffer.size() - FrameHeader.BYTES;
-        buffer.raw(zeros, 0, Math.floorMod(-buffer.size(), options.blockBytes()));
+        int end = bounds[records.size()];
+        int frameBytes = end + Math.floorMod(-end, options.blockBytes());
+        buffer.raw(zeros, 0, frameBytes - end);
         var header = new FrameHeader(
-                sequence + 1,
-                Segments.position(segment, offset),
-                bodyBytes,
-                buffer.size(),
-                Checksums.of(buffer.array(), FrameHeader.BYTES, bodyBytes));
-        System.arraycopy(header.seal(salt), 0, buffer.array(), 0, FrameHeader.BYTES);
+                sequence + 1, Segments.position(segment, offset), end - FrameHeader.BYTES, frameBytes, (int)
+                        checksum.getValue());
+        System.arraycopy(header.seal(salt), 0, firstBlock == null ? buffer.array() : firstBlock, 0, FrameHeader.BYTES);
+        if (firstBlock != null) {
+            disk.write(file, offset, ByteBuffer.wrap(firstBlock));
+        }
+        prewriteAfter(frameBytes);
+        writeWholeBlocks(file);
         return new Frame(header, records, bounds);
+    }
+
+    /** A sync that grows the file also commits the file system's own journal, and takes about twice as long. */
+    private void prewriteAfter(int frameBytes) {
+        usualFrameBytes += (frameBytes - usualFrameBytes) / 16;
+        if (offset + frameBytes > fileBytes
+                && usualFrameBytes <= options.prewriteBytes() / MIN_FRAMES_PER_PREWRITE
+                && !disk.isStrained()) {
+            buffer.raw(zeros, 0, options.prewriteBytes());
+        }
+    }
+
+    /** The rest stays in the buffer. */
+    private void writeWholeBlocks(String file) throws IOException {
+        int restBytes = buffer.size() % options.blockBytes();
+        int wholeBytes = buffer.size() - restBytes;
+        byte[] bytes = buffer.array();
+        disk.write(file, (long) offset + writtenBytes, ByteBuffer.wrap(bytes, 0, wholeBytes));
+        writtenBytes += wholeBytes;
+        buffer.clear().raw(bytes, wholeBytes, restBytes);
     }
 }
