@@ -14,6 +14,10 @@ final class Patience {
     /** Lost votes can stall every leader too, and only a view change mends that, so a stall earns less. */
     private static final int MAX_TIMES_MINIMUM_IN_A_STALL = 4;
 
+    /** The one under way, and one for each round of votes. */
+    private static final int SYNCS_PER_SLICE = 4;
+
+    private static final long LONGEST_SYNC_MICROS = 60_000_000;
     private static final long WINDOW_MICROS = 3_000_000;
 
     /**
@@ -70,8 +74,7 @@ final class Patience {
 
     /** With so many disks stalled there is no quorum, and no other leader would do better. */
     void onDisksStalled(long stalledMicros) {
-        diskStall =
-                Math.max(diskStall, Math.min(stalledMicros, MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros()));
+        diskStall = Math.max(diskStall, Math.min(stalledMicros, LONGEST_SYNC_MICROS));
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -88,8 +91,10 @@ final class Patience {
         long wanted = Math.max(
                 TIMES_TYPICAL * slowness, Math.min(TIMES_TYPICAL * stall, MAX_TIMES_MINIMUM_IN_A_STALL * minimum));
         wanted = Math.max(wanted, TIMES_MEAN * accusations.usualMeanMicros());
-        wanted = Math.max(wanted, TIMES_TYPICAL * Math.max(diskStall, diskStallBefore));
-        micros = Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum);
+        // A sync may take it beyond the limit: an honest member is in it, and a new leader would wait for that too.
+        micros = Math.max(
+                Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum),
+                SYNCS_PER_SLICE * Math.max(diskStall, diskStallBefore));
         if (context.currentSince != Context.NEVER) {
             graceUntil = Math.min(graceUntil, context.currentSince + GRACE_AFTER_RESTART_MICROS);
         }
