@@ -96,8 +96,7 @@ public final class Session {
     /** Like {@link #send}, but it may wait for others, as {@link WritePace} decides. Only within a turn. */
     void sendSoon(Reply reply) {
         gathered.add(reply);
-        // Encoded now, while what the turn's certificates share is in this core's cache.
-        gatheredBytes += reply.bytes().length;
+        gatheredBytes += reply.sizeBytes();
         if (gatheredBytes >= MAX_GATHERED_BYTES) {
             sendGathered();
         } else {
@@ -123,7 +122,7 @@ public final class Session {
         link.send(reply);
         if (!link.isWritable()) {
             // A queued frame costs memory beyond its bytes, which matters for tiny ones.
-            shard.unread.add(this, reply.bytes().length + FRAME_OVERHEAD_BYTES);
+            shard.unread.add(this, reply.sizeBytes() + FRAME_OVERHEAD_BYTES);
         }
     }
 

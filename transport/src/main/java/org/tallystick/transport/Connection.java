@@ -69,8 +69,19 @@ public final class Connection {
         return queuedBytes;
     }
 
+    /** Like {@link #send(Frame)}, and cheaper if called on the loop. */
     public boolean send(Encodable message) {
-        return send(Frame.of(message));
+        return sendAndMeasure(message) > 0;
+    }
+
+    /** Returns the frame's size, or 0 if it was dropped. */
+    public int sendAndMeasure(Encodable message) {
+        if (!hasRoom()) {
+            return 0;
+        }
+        Frame frame = loop.isCurrentThread() ? loop.sendQueue.encode(message) : Frame.of(message);
+        queue(frame);
+        return frame.sizeBytes();
     }
 
     /**
@@ -79,16 +90,24 @@ public final class Connection {
      * @return false if it was dropped, because the connection is not open or too much is waiting
      */
     public boolean send(Frame frame) {
-        if (!isOpen || queuedBytes > limits.maxQueuedBytes()) {
-            return false;
+        boolean hasRoom = hasRoom();
+        if (hasRoom) {
+            queue(frame);
         }
+        return hasRoom;
+    }
+
+    private boolean hasRoom() {
+        return isOpen && queuedBytes <= limits.maxQueuedBytes();
+    }
+
+    private void queue(Frame frame) {
         if (loop.isCurrentThread()) {
             enqueue(frame);
         } else {
             QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
             loop.execute(() -> loop.sendQueue.add(writer(), frame));
         }
-        return true;
     }
 
     /** Only on the loop. The connection need not have opened. */

@@ -1,5 +1,6 @@
 package org.tallystick.transport;
 
+import java.util.Arrays;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
@@ -10,10 +11,16 @@ public final class Frame {
     private static final int MAX_KEPT_SCRATCH_BYTES = 4 * Limits.MIB;
     private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
 
-    final byte[] payload;
+    final byte[] array;
+    final int from;
+    final int length;
+    private final boolean isBorrowed;
 
-    private Frame(byte[] payload) {
-        this.payload = payload;
+    private Frame(byte[] array, int from, int length, boolean isBorrowed) {
+        this.array = array;
+        this.from = from;
+        this.length = length;
+        this.isBorrowed = isBorrowed;
     }
 
     public static Frame of(Encodable message) {
@@ -21,16 +28,28 @@ public final class Frame {
         if (out.size() > MAX_KEPT_SCRATCH_BYTES) {
             SCRATCH.remove();
         }
-        return new Frame(out.toArray());
+        return wrapping(out.toArray());
     }
 
     /** The array must not change afterwards. */
     public static Frame wrapping(byte[] payload) {
-        return new Frame(payload);
+        return new Frame(payload, 0, payload.length, false);
+    }
+
+    /** Appends the message to a buffer that will be written over. */
+    static Frame borrowing(ByteWriter buffer, Encodable message) {
+        int from = buffer.size();
+        buffer.put(message);
+        return new Frame(buffer.array(), from, buffer.size() - from, true);
+    }
+
+    /** One that may be kept beyond the present turn of the loop. */
+    Frame toKeep() {
+        return isBorrowed ? wrapping(Arrays.copyOfRange(array, from, from + length)) : this;
     }
 
     /** With its length prefix. */
     public int sizeBytes() {
-        return LENGTH_BYTES + payload.length;
+        return LENGTH_BYTES + length;
     }
 }

@@ -47,10 +47,10 @@ final class FrameWriter {
     /** Call {@link #finish} before another connection uses the workbench. */
     void write(Frame frame, Workbench bench) {
         if (backlog != null) {
-            backlog.add(frame);
+            backlog.add(frame.toKeep());
         } else if (!take(frame, bench)) {
             backlog = new ArrayDeque<>();
-            backlog.add(frame);
+            backlog.add(frame.toKeep());
         }
     }
 
@@ -93,20 +93,19 @@ final class FrameWriter {
     /** Returns false if the socket filled up before all of the frame was taken. */
     private boolean take(Frame frame, Workbench bench) {
         ByteBuffer record = bench.recordOut;
-        byte[] payload = frame.payload;
         while (!isBroken) {
             if (unfinishedWrites > 0) {
                 return false;
             }
             if (payloadTaken < 0 && record.remaining() >= Frame.LENGTH_BYTES) {
-                record.putInt(payload.length);
+                record.putInt(frame.length);
                 payloadTaken = 0;
             }
             if (payloadTaken >= 0) {
-                int count = Math.min(record.remaining(), payload.length - payloadTaken);
-                record.put(payload, payloadTaken, count);
+                int count = Math.min(record.remaining(), frame.length - payloadTaken);
+                record.put(frame.array, frame.from + payloadTaken, count);
                 payloadTaken += count;
-                if (payloadTaken == payload.length) {
+                if (payloadTaken == frame.length) {
                     payloadTaken = -1;
                     return true;
                 }

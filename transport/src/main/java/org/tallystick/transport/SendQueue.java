@@ -3,6 +3,9 @@ package org.tallystick.transport;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Limits;
 
 /**
  * The frames that one loop's connections were given in this turn. At its end each connection's frames leave in one write.
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendQueue {
     static final int NONE = -1;
+
+    private static final int MAX_KEPT_BYTES = 512 * Limits.KIB;
 
     private final Loop loop;
     private final Runnable flush = this::flush;
@@ -22,8 +27,16 @@ final class SendQueue {
 
     private int size;
 
+    /** Nearly every frame leaves in the turn that made it. Fresh memory for each would be cache misses, and hasten the collector. */
+    private ByteWriter encoded = new ByteWriter();
+
     SendQueue(Loop loop) {
         this.loop = loop;
+    }
+
+    /** The frame is good until the next {@link #flush}, so {@link #add} it at once. */
+    Frame encode(Encodable message) {
+        return encoded.size() < MAX_KEPT_BYTES / 2 ? Frame.borrowing(encoded, message) : Frame.of(message);
     }
 
     void add(FrameWriter writer, Frame frame) {
@@ -60,5 +73,6 @@ final class SendQueue {
             }
         }
         size = 0;
+        encoded = encoded.array().length > MAX_KEPT_BYTES ? new ByteWriter() : encoded.clear();
     }
 }

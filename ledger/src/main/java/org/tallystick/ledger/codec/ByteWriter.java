@@ -84,8 +84,8 @@ public final class ByteWriter {
     /** Writes a u32 count, then the items. */
     public ByteWriter list(List<? extends Encodable> items) {
         u32(items.size());
-        for (Encodable item : items) {
-            item.write(this);
+        for (int i = 0; i < items.size(); i++) {
+            items.get(i).write(this);
         }
         return this;
     }

@@ -5,7 +5,6 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 
@@ -16,8 +15,11 @@ public record CertifiedHeader(List<BatchHeader> chain, QuorumProof certificate) 
     }
 
     public static CertifiedHeader of(CertifiedRange range, int batchIndex) {
-        List<Batch> rest = range.batches().subList(batchIndex, range.batches().size());
-        return new CertifiedHeader(rest.stream().map(Batch::header).toList(), range.certificate());
+        var chain = new BatchHeader[range.batches().size() - batchIndex];
+        for (int i = 0; i < chain.length; i++) {
+            chain[i] = range.batches().get(batchIndex + i).header();
+        }
+        return new CertifiedHeader(List.of(chain), range.certificate());
     }
 
     public BatchHeader header() {

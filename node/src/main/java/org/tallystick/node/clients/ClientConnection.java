@@ -72,13 +72,13 @@ final class ClientConnection implements ConnectionHandler {
             this.port = port;
             this.connection = connection;
             this.app = app;
-            network = message -> write(Frame.of(message));
+            network = message -> port.bytesSent.add(connection.sendAndMeasure(message));
             wired = port.wiring.toClient(app, network);
         }
 
         @Override
         public void send(Reply reply) {
-            if (wired.equals(network)) {
+            if (wired.equals(network) && reply.isWorthSharing()) {
                 // With nothing in between, the bytes that other subscribers got will do.
                 write(Frame.wrapping(reply.bytes()));
             } else {
