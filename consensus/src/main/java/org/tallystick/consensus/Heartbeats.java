@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.PackedHeights;
 import org.tallystick.ledger.governance.Catalog;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
@@ -54,7 +55,7 @@ final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
-        List<Height> changed = certified.takeUnannounced();
+        List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? new Heartbeat.Survey(peer.boot, peer.lastSeenBeforeThisBoot()) : null;
             List<Height> heights = survey == null ? changed : certified.all();

@@ -132,26 +132,29 @@ class ConnectionTest {
     }
 
     @Test
-void messagesEncodedOnTheLoopSurviveWaitingForAFullSocket() throws Exception {
-Connection sender = connect(server.address(), LIMITS).connection();
-End receiver = next(server.accepted);
-receiver.connection().setReading(false);
-var random = new Random(2);
-var sent = new ArrayList<byte[]>();
+    void messagesEncodedOnTheLoopSurviveWaitingForAFullSocket() throws Exception {
+        Connection sender = connect(server.address(), LIMITS).connection();
+        End receiver = next(server.accepted);
+        receiver.connection().setReading(false);
+        var random = new Random(2);
+        var sent = new ArrayList<byte[]>();
 
-while (sender.queuedBytes() < 2 * Limits.MIB) {
-byte[] message = new byte[random.nextInt(40_000)];
-random.nextBytes(message);
-sent.add(message);
-CompletableFuture.runAsync(() -> sender.send(out -> out.raw(message)), sender.loop()).join();
-}
+        while (sender.queuedBytes() < 2 * Limits.MIB) {
+            byte[] message = new byte[random.nextInt(40_000)];
+            random.nextBytes(message);
+            sent.add(message);
+            CompletableFuture.runAsync(() -> sender.send(out -> out.raw(message)), sender.loop())
+                    .join();
+        }
 
-receiver.connection().setReading(true);
-for (byte[] message : sent) { assertThat(Arrays.equals(next(receiver.frames), message)).isTrue(); }
-}
+        receiver.connection().setReading(true);
+        for (byte[] message : sent) {
+            assertThat(Arrays.equals(next(receiver.frames), message)).isTrue();
+        }
+    }
 
-@Test
-void manyPausedConnectionsHoldLittleEachAndLoseNothing() throws Exception {
+    @Test
+    void manyPausedConnectionsHoldLittleEachAndLoseNothing() throws Exception {
         int count = 160;
         var roomy = new Server(transport, exchange.node(0), LIMITS, count);
         var receivers = new ArrayList<End>();

@@ -81,7 +81,7 @@ public record Heartbeat(
                 in.bool(),
                 in.optional(Survey::read),
                 Opinion.read(in),
-                in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Height::read));
+                PackedHeights.read(in, Catalog.MAX_PARTITIONS_PER_GROUP + 1));
     }
 
     @Override
@@ -93,6 +93,6 @@ public record Heartbeat(
                 .bool(wantsSurvey)
                 .optional(survey)
                 .put(opinion)
-                .list(heights);
+                .put(PackedHeights.of(heights));
     }
 }
