@@ -2,10 +2,12 @@
 <!-- Override with -Dlogback.configurationFile=FILE, or only the level with -Dtallystick.log=DEBUG. -->
 <configuration>
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+  <appender name="stderr" class="org.tallystick.node.logs.CalmAppender">
     <target>System.err</target>
-    <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %msg%n</pattern>
+    <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
+      <layout class="org.tallystick.node.logs.LogLines">
+        <format>${TALLY_LOG_FORMAT:-text}</format>
+      </layout>
     </encoder>
   </appender>
   <logger name="org.tallystick.node" level="${tallystick.log:-INFO}"/>

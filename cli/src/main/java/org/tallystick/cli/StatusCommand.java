@@ -18,7 +18,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show what each node says about itself. Exits 1 if publishing cannot work.")
+@Command(
+        name = "status",
+        description = "Show who is up, behind, leading or misbehaving. Exits 1 if publishing cannot work.")
 final class StatusCommand implements Callable<Integer> {
     private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
 
@@ -58,6 +60,8 @@ final class StatusCommand implements Callable<Integer> {
                 "GROUP",
                 "ADDRESS",
                 "STANDING",
+                "CONDUCT",
+                "BEHIND",
                 "PEERS",
                 "PARTITIONS",
                 "LEADS",
@@ -68,8 +72,9 @@ final class StatusCommand implements Callable<Integer> {
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
+            String conduct = hearsay(roster, node, nodes).conduct();
             if (status == null) {
-                table.add(node.memberName(), node.group(), address, "no answer");
+                table.add(node.memberName(), node.group(), address, "no answer", conduct);
                 continue;
             }
             // The lists are one member's word, and may be of any length.
@@ -81,6 +86,8 @@ final class StatusCommand implements Callable<Integer> {
                     node.group(),
                     address,
                     status.standing().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    conduct,
+                    status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),
                     status.partitions(),
                     node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
@@ -92,10 +99,15 @@ final class StatusCommand implements Callable<Integer> {
         table.print();
         for (MemberStatus node : nodes) {
             String name = node.memberName() + (roster.groups().size() > 1 ? " in group " + node.group() : "");
-            Stream.ofNullable(node.status())
-                    .flatMap(status -> Upkeep.remarks(status).stream())
+            Stream.concat(
+                            hearsay(roster, node, nodes).remarks(node.status() != null).stream(),
+                            Stream.ofNullable(node.status()).flatMap(status -> Upkeep.remarks(status).stream()))
                     .forEach(remark -> System.out.println(name + " " + remark));
         }
+    }
+
+    private static Hearsay hearsay(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
+        return Hearsay.about(node, nodes, roster.group(node.group()).maxFaulty());
     }
 
     private static boolean judge(Roster roster, int group, List<MemberStatus> nodes) {

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             SubscribeCommand.class,
             VerifyCommand.class,
             StatusCommand.class,
+            DoctorCommand.class,
             KeysCommand.class,
             RosterCommand.class,
             GroupCommand.class,

@@ -44,6 +44,8 @@ final class Accusations {
 
         long accusedUntil = Context.NEVER;
         int doublings;
+
+        long equivocations;
     }
 
     private final Context context;
@@ -82,7 +84,12 @@ final class Accusations {
 
     /** Such a leader need not be late. It can keep two honest replicas in the dark, who must then fetch every batch. */
     void onEquivocated(int leader) {
+        accounts[leader].equivocations++;
         accuse(leader, "it showed this node one batch, and a quorum another");
+    }
+
+    long equivocations(int member) {
+        return accounts[member].equivocations;
     }
 
     boolean accuses(int member) {

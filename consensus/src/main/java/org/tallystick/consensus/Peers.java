@@ -128,6 +128,10 @@ final class Peers {
         return (widelyAccused >> member & 1) != 0 && Long.bitCount(widelyAccused) <= context.seat.maxFaulty();
     }
 
+    Conduct conduct(int member) {
+        return new Conduct(isShunned(member), accusations.equivocations(member));
+    }
+
     /** True if it has missed a heartbeat, so that it will soon be either heard again or given up by all. */
     boolean isQuiet(int member) {
         return member != context.self() && context.since(get(member).heardAt) > patience.silenceMicros() / 3;

@@ -349,6 +349,10 @@ public final class Replica {
                 Arrays.stream(led).boxed().toList());
     }
 
+    public Conduct conduct(int member) {
+        return peers.conduct(member);
+    }
+
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
     public long batchesBehind() {
         return catchUp.batchesBehind();

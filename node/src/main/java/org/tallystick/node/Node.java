@@ -22,6 +22,10 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.http.HttpPort;
+import org.tallystick.node.http.Routes;
+import org.tallystick.node.monitor.Monitoring;
+import org.tallystick.node.monitor.Vitals;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
@@ -69,6 +73,8 @@ public final class Node implements AutoCloseable {
 
     private @Nullable GracefulStop gracefulStop;
 
+    private volatile boolean isLeaving;
+
     private Node() {}
 
     /**
@@ -91,6 +97,7 @@ public final class Node implements AutoCloseable {
 
     /** Hands its partitions over and sends its clients away. Returns false if the time ran out. Then call {@link #close}. */
     public boolean leave(Duration limit) throws InterruptedException {
+        isLeaving = true;
         return Objects.requireNonNull(gracefulStop).run(limit);
     }
 
@@ -112,12 +119,12 @@ public final class Node implements AutoCloseable {
                 config.keys().agreement(),
                 new SignatureCache(REMEMBERED_SIGNATURES),
                 () -> System.nanoTime() / 1000);
-        statistics.gauge(
+        statistics.total(
                 "signatures.checked",
                 () -> inspector.envelopeChecks() + inspector.publisherChecks() + inspector.credentialChecks());
-        statistics.gauge("signatures.envelopes-checked", inspector::envelopeChecks);
-        statistics.gauge("signatures.slices-checked", inspector::publisherChecks);
-        statistics.gauge("signatures.credentials-checked", inspector::credentialChecks);
+        statistics.total("signatures.envelopes-checked", inspector::envelopeChecks);
+        statistics.total("signatures.slices-checked", inspector::publisherChecks);
+        statistics.total("signatures.credentials-checked", inspector::credentialChecks);
         statistics.gauge("signatures.members-suspected", inspector::suspectedMembers);
         Store store = own(
                 DataFolder.open(
@@ -169,6 +176,8 @@ public final class Node implements AutoCloseable {
         var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReads, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
         gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
+        var vitals = new Vitals(seat, replicaThread.newInbox(), disk::waitingMicros, () -> isLeaving, statistics);
+        vitals.start(watch);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         Transport handshakes = own(Transport.prompt("handshakes", threads.clients()), Transport::close);
@@ -186,6 +195,10 @@ public final class Node implements AutoCloseable {
                 config.peerListen(),
                 config.clientListen(),
                 clientLoops.describe());
+        if (config.httpListen() != null) {
+            var routes = new Monitoring(seat, vitals, statistics, serving::counters).addTo(new Routes());
+            own(new HttpPort(config.httpListen(), routes), HttpPort::close).start();
+        }
     }
 
     private interface Port {

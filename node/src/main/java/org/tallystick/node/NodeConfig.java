@@ -2,6 +2,8 @@ package org.tallystick.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.Digest;
@@ -21,6 +23,7 @@ import org.tallystick.transport.config.Section;
  * A node's one configuration file, read and checked. docs/node.md lists the settings.
  *
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
+ * @param httpListen where metrics and health are served, or null for nowhere
  * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
@@ -32,6 +35,7 @@ public record NodeConfig(
         Path dataFolder,
         Address peerListen,
         Address clientListen,
+        @Nullable Address httpListen,
         int maxClients,
         int catchUpMibPerSecond,
         int diskMibPerSecond,
@@ -39,6 +43,7 @@ public record NodeConfig(
         Threads threads,
         Scrubber.Pace scrub,
         Tuning tuning) {
+    private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
 
     /**
      * How many threads do each kind of work that can be shared out.
@@ -96,6 +101,11 @@ public record NodeConfig(
         if (peerListen.equals(clientListen)) {
             throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
         }
+        Address httpListen = parseHttpListen(in);
+        if (httpListen != null
+                && List.of(peerListen.port(), clientListen.port()).contains(httpListen.port())) {
+            throw in.wrong("httpListen", "is " + httpListen + ", and peers or clients use that port. Choose another");
+        }
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
         return new NodeConfig(
                 seat,
@@ -103,6 +113,7 @@ public record NodeConfig(
                 in.path("data"),
                 peerListen,
                 clientListen,
+                httpListen,
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
@@ -110,6 +121,13 @@ public record NodeConfig(
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
+    }
+
+    private static @Nullable Address parseHttpListen(Section in) {
+        if (!in.has("httpListen")) {
+            return USUAL_HTTP_LISTEN;
+        }
+        return in.text("httpListen").equals("off") ? null : in.address("httpListen");
     }
 
     private static Scrubber.Pace parseScrub(Section in) {

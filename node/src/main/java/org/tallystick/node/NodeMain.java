@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.node.logs.LogLines;
 import org.tallystick.node.upkeep.HeapWarmer;
 import org.tallystick.storage.StorageException;
 import org.tallystick.transport.Transport;
@@ -38,6 +39,7 @@ public final class NodeMain {
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
             NodeConfig config = NodeConfig.read(configFile);
+            LogLines.nameNode(config.seat());
             Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
             HeapWarmer.start();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, config.handOverLimit()), "shutdown"));

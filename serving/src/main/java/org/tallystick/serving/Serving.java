@@ -2,6 +2,8 @@ package org.tallystick.serving;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -126,6 +128,13 @@ public final class Serving {
 
     void sendClientsAway() {
         mailboxes.forEach(mailbox -> mailbox.shard.thread.execute(mailbox.shard::sendClientsAway));
+    }
+
+    /** What the shards have counted, by name. Any thread may call this. */
+    public Map<String, Long> counters() {
+        var values = new TreeMap<String, Long>();
+        counters.addTo(values);
+        return values;
     }
 
     long connections() {

@@ -16,14 +16,22 @@ public final class OpenFiles {
 
     private OpenFiles() {}
 
+    /** How many files this process may open. */
+    public static long limit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+    }
+
+    /** How many files a node may need before it has any client. */
+    public static long besidesClients(int members) {
+        return RESERVED + 2L * InboundPeers.maxConnections(members) + 2L * Listener.SPARE_SOCKETS;
+    }
+
     /** How many clients this process has room for, {@code wanted} at most. */
     public static int roomForClients(int wanted, int members) {
-        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system)) {
-            return wanted;
-        }
-        long limit = system.getMaxFileDescriptorCount();
-        long others = RESERVED + 2L * InboundPeers.maxConnections(members) + 2L * Listener.SPARE_SOCKETS;
-        long room = Math.max(limit - others, limit / 8);
+        long limit = limit();
+        long room = Math.max(limit - besidesClients(members), limit / 8);
         if (room >= wanted) {
             return wanted;
         }

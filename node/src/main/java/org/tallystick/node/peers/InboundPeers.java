@@ -101,7 +101,7 @@ public final class InboundPeers implements Acceptor {
                                 seat.roster().memberName(member), new EnumMap<>(Lane.class), rejected, new Warnings()));
             }
         }
-        statistics.gauge(
+        statistics.total(
                 "peers.messages-rejected",
                 () -> senders.values().stream()
                         .mapToLong(sender -> sender.rejected.sum())

@@ -27,7 +27,7 @@ public final class RebuildProgress {
     public RebuildProgress(Inbox inbox, Statistics statistics) {
         this.inbox = inbox;
         statistics.gauge("rebuild.batches-behind", () -> batchesBehind);
-        statistics.gauge("rebuild.bytes-fetched", () -> bytesFetched);
+        statistics.total("rebuild.bytes-fetched", () -> bytesFetched);
     }
 
     public void start(Chores chores) {

@@ -10,13 +10,18 @@ import org.tallystick.node.peers.PeerSender;
 
 /** Seals each flush, and sends its envelopes straight from here, without waiting for the replica's thread. */
 public final class DiskThread implements AutoCloseable {
+    private static final long SLOW_MICROS = 100_000;
+
     private final Notary notary;
     private final PeerSender peers;
     private final Inbox results;
     private final ExecutorService thread;
     private final LongAdder syncs;
     private final LongAdder syncMicros;
+    private final LongAdder slowSyncs;
     private final LongAdder signed;
+    private volatile long askedAtNanos;
+    private volatile boolean isFlushing;
 
     /** A failure ends the thread. The replica never hears of that flush, so it asks for no other. */
     public DiskThread(
@@ -32,11 +37,19 @@ public final class DiskThread implements AutoCloseable {
         signed = statistics.counter("signatures.made");
         syncs = statistics.counter("disk.flushes");
         syncMicros = statistics.counter("disk.flush-micros");
+        slowSyncs = statistics.counter("disk.slow-flushes");
     }
 
     /** The replica has one under way at most, which bounds the queue. */
     public void flush(Flush flush) {
+        askedAtNanos = System.nanoTime();
+        isFlushing = true;
         thread.execute(() -> seal(flush));
+    }
+
+    /** How long the flush under way has taken so far, or 0. */
+    public long waitingMicros() {
+        return isFlushing ? (System.nanoTime() - askedAtNanos) / 1000 : 0;
     }
 
     /** Waits for the flush under way. */
@@ -48,7 +61,10 @@ public final class DiskThread implements AutoCloseable {
     private void seal(Flush flush) {
         long start = System.nanoTime();
         List<Envelope> envelopes = notary.seal(flush);
-        syncMicros.add((System.nanoTime() - start) / 1000);
+        isFlushing = false;
+        long tookMicros = (System.nanoTime() - start) / 1000;
+        syncMicros.add(tookMicros);
+        slowSyncs.add(tookMicros > SLOW_MICROS ? 1 : 0);
         syncs.increment();
         signed.add(envelopes.size());
         envelopes.forEach(peers::broadcast);

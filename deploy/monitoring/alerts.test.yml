@@ -1,0 +1,427 @@
+# promtool test rules alerts.test.yml
+# A value is one minute. "0+50x60" starts at 0 and rises by 50, 60 times.
+rule_files: [alerts.yml]
+tests:
+  - name: TallystickNodeDown fires
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n1",job="tallystick"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeDown
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n1, job: tallystick}
+            exp_annotations: {summary: "The node at n1 does not answer.", runbook: "docs/operations.md#tallysticknodedown"}
+  - name: TallystickNodeDown stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n1",job="tallystick"}', values: 1 0 1x58}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TallystickNodeDown, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickNodeDown, exp_alerts: []}
+
+  - name: TallystickNodeStuck fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_healthy{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeStuck
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a is running but stuck.", runbook: "docs/operations.md#tallysticknodestuck"}
+  - name: TallystickNodeStuck stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_healthy{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickNodeStuck, exp_alerts: []}
+
+  - name: TallystickNodeCutOff fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="cut_off"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeCutOff
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0", standing: cut_off}
+            exp_annotations: {summary: "The node of a cannot reach a quorum.", runbook: "docs/operations.md#tallysticknodecutoff"}
+  - name: TallystickNodeCutOff stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="cut_off"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickNodeCutOff, exp_alerts: []}
+
+  - name: TallystickNoMemberToSpare fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="a"}', values: 1x60}
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 0x60}
+      - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNoMemberToSpare
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "One more failure would stop group 0.", runbook: "docs/operations.md#tallysticknomembertospare"}
+  - name: TallystickNoMemberToSpare stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="a"}', values: 1x60}
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 1x60}
+      - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickNoMemberToSpare, exp_alerts: []}
+
+  - name: TallystickPeerDown fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickPeerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "a does not hear b.", runbook: "docs/operations.md#tallystickpeerdown"}
+  - name: TallystickPeerDown stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 0 0 0 1x57}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TallystickPeerDown, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickPeerDown, exp_alerts: []}
+
+  - name: TallystickPeerMisbehaving fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_messages_rejected_total{member="a",group="0",peer="b"}', values: 0x39 7x20}
+      - {series: 'tallystick_peers_equivocations_total{member="a",group="0",peer="b"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickPeerMisbehaving
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/operations.md#tallystickpeermisbehaving"}
+  - name: TallystickPeerMisbehaving fires on tallystick_peers_equivocations_total
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_messages_rejected_total{member="a",group="0",peer="b"}', values: 7x60}
+      - {series: 'tallystick_peers_equivocations_total{member="a",group="0",peer="b"}', values: 0x39 1x20}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickPeerMisbehaving
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/operations.md#tallystickpeermisbehaving"}
+  - name: TallystickPeerMisbehaving stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_messages_rejected_total{member="a",group="0",peer="b"}', values: 7x60}
+      - {series: 'tallystick_peers_equivocations_total{member="a",group="0",peer="b"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickPeerMisbehaving, exp_alerts: []}
+
+  - name: TallystickAppAbusingTags fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_signatures_members_suspected{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickAppAbusingTags
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "a has caught an app sending bad signatures.", runbook: "docs/operations.md#tallystickappabusingtags"}
+  - name: TallystickAppAbusingTags stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_signatures_members_suspected{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickAppAbusingTags, exp_alerts: []}
+
+  - name: TallystickNodeShunned fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_shunned{member="a",group="0",peer="b"}', values: 1x60}
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeShunned
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "b is up, but the others let it lead nothing.", runbook: "docs/operations.md#tallysticknodeshunned"}
+  - name: TallystickNodeShunned stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_peers_shunned{member="a",group="0",peer="b"}', values: 1x60}
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickNodeShunned, exp_alerts: []}
+
+  - name: TallystickNodeBehind fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="catching_up"}', values: 0x60}
+      - {series: 'tallystick_partitions_abstaining{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_rebuild_batches_behind{member="a",group="0"}', values: 50000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+  - name: TallystickNodeBehind fires on tallystick_partitions_abstaining
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="catching_up"}', values: 1x5 0x54}
+      - {series: 'tallystick_partitions_abstaining{member="a",group="0"}', values: 2x60}
+      - {series: 'tallystick_rebuild_batches_behind{member="a",group="0"}', values: 40x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+  - name: TallystickNodeBehind fires on tallystick_standing
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="catching_up"}', values: 1x60}
+      - {series: 'tallystick_partitions_abstaining{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_rebuild_batches_behind{member="a",group="0"}', values: 40x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickNodeBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", standing: catching_up}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+  - name: TallystickNodeBehind stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_standing{member="a",group="0",standing="catching_up"}', values: 1x5 0x54}
+      - {series: 'tallystick_partitions_abstaining{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_rebuild_batches_behind{member="a",group="0"}', values: 40x60}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: TallystickNodeBehind, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickNodeBehind, exp_alerts: []}
+
+  - name: TallystickPartitionsLeaderless fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_partitions_leaderless{member="a",group="0"}', values: 3x60}
+      - {series: 'tallystick_standing{member="a",group="0",standing="current"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickPartitionsLeaderless
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "Partitions of group 0 are waiting for a leader.", runbook: "docs/operations.md#tallystickpartitionsleaderless"}
+  - name: TallystickPartitionsLeaderless stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_partitions_leaderless{member="a",group="0"}', values: 3 0x59}
+      - {series: 'tallystick_standing{member="a",group="0",standing="current"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TallystickPartitionsLeaderless, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickPartitionsLeaderless, exp_alerts: []}
+
+  - name: TallystickLeadersChanging fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_leader_changes_total{member="a",group="0"}', values: 0+50x60}
+      - {series: 'tallystick_partitions{member="a",group="0"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickLeadersChanging
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "Leaders keep changing in group 0.", runbook: "docs/operations.md#tallystickleaderschanging"}
+  - name: TallystickLeadersChanging stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_leader_changes_total{member="a",group="0"}', values: 0x19 300x40}
+      - {series: 'tallystick_partitions{member="a",group="0"}', values: 1000x60}
+    alert_rule_test:
+      - {eval_time: 23m, alertname: TallystickLeadersChanging, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickLeadersChanging, exp_alerts: []}
+
+  - name: TallystickDiskFull fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_refusing{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a refuses publishes for lack of room.", runbook: "docs/operations.md#tallystickdiskfull"}
+  - name: TallystickDiskFull stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_refusing{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickDiskFull, exp_alerts: []}
+
+  - name: TallystickDiskFilling fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_free_bytes{member="a",group="0"}', values: 100000-500x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The disk of a will be full within six hours.", runbook: "docs/operations.md#tallystickdiskfilling"}
+  - name: TallystickDiskFilling stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_free_bytes{member="a",group="0"}', values: 100000-50x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickDiskFilling, exp_alerts: []}
+
+  - name: TallystickDiskSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_flush_seconds_total{member="a",group="0"}', values: 0+50x60}
+      - {series: 'tallystick_disk_flushes_total{member="a",group="0"}', values: 0+500x60}
+      - {series: 'tallystick_disk_unsaved_bytes{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/operations.md#tallystickdiskslow"}
+  - name: TallystickDiskSlow fires on tallystick_disk_unsaved_bytes
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_flush_seconds_total{member="a",group="0"}', values: 0+50x60}
+      - {series: 'tallystick_disk_flushes_total{member="a",group="0"}', values: 0+10000x60}
+      - {series: 'tallystick_disk_unsaved_bytes{member="a",group="0"}', values: 900000000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/operations.md#tallystickdiskslow"}
+  - name: TallystickDiskSlow stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_disk_flush_seconds_total{member="a",group="0"}', values: 0+50x60}
+      - {series: 'tallystick_disk_flushes_total{member="a",group="0"}', values: 0+10000x60}
+      - {series: 'tallystick_disk_unsaved_bytes{member="a",group="0"}', values: 1000000x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickDiskSlow, exp_alerts: []}
+
+  - name: TallystickDiskDamaged fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_scrub_damage_waiting{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_scrub_repaired_total{member="a",group="0"}', values: 0x30 1x29}
+      - {series: 'tallystick_disk_damaged_reads_total{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+  - name: TallystickDiskDamaged fires on tallystick_scrub_damage_waiting
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_scrub_damage_waiting{member="a",group="0"}', values: 1x60}
+      - {series: 'tallystick_scrub_repaired_total{member="a",group="0"}', values: 4x60}
+      - {series: 'tallystick_disk_damaged_reads_total{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+  - name: TallystickDiskDamaged fires on tallystick_disk_damaged_reads_total
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_scrub_damage_waiting{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_scrub_repaired_total{member="a",group="0"}', values: 4x60}
+      - {series: 'tallystick_disk_damaged_reads_total{member="a",group="0"}', values: 0x30 1x29}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+  - name: TallystickDiskDamaged stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_scrub_damage_waiting{member="a",group="0"}', values: 0x60}
+      - {series: 'tallystick_scrub_repaired_total{member="a",group="0"}', values: 4x60}
+      - {series: 'tallystick_disk_damaged_reads_total{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickDiskDamaged, exp_alerts: []}
+
+  - name: TallystickOverloaded fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_clients_slices_held_total{member="a",group="0"}', values: 0+900x60}
+      - {series: 'tallystick_clients_slices_taken_total{member="a",group="0"}', values: 0+1000x60}
+      - {series: 'tallystick_replica_busy_seconds_total{member="a",group="0"}', values: 0+30x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/operations.md#tallystickoverloaded"}
+  - name: TallystickOverloaded fires on tallystick_replica_busy_seconds_total
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_clients_slices_held_total{member="a",group="0"}', values: 0+10x60}
+      - {series: 'tallystick_clients_slices_taken_total{member="a",group="0"}', values: 0+1000x60}
+      - {series: 'tallystick_replica_busy_seconds_total{member="a",group="0"}', values: 0+58x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/operations.md#tallystickoverloaded"}
+  - name: TallystickOverloaded stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_clients_slices_held_total{member="a",group="0"}', values: 0+10x60}
+      - {series: 'tallystick_clients_slices_taken_total{member="a",group="0"}', values: 0+1000x60}
+      - {series: 'tallystick_replica_busy_seconds_total{member="a",group="0"}', values: 0+30x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickOverloaded, exp_alerts: []}
+
+  - name: TallystickOpenFilesRunningOut fires
+    interval: 1m
+    input_series:
+      - {series: 'process_files_open_files{member="a",group="0",job="tallystick"}', values: 900x60}
+      - {series: 'process_files_max_files{member="a",group="0",job="tallystick"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickOpenFilesRunningOut
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", job: tallystick}
+            exp_annotations: {summary: "The node of a is near its limit on open files.", runbook: "docs/operations.md#tallystickopenfilesrunningout"}
+  - name: TallystickOpenFilesRunningOut stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'process_files_open_files{member="a",group="0",job="tallystick"}', values: 700x60}
+      - {series: 'process_files_max_files{member="a",group="0",job="tallystick"}', values: 1000x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickOpenFilesRunningOut, exp_alerts: []}
+
+  - name: TallystickClockWrong fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_clock_seconds{member="a",group="0"}', values: 20+60x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The clock of a differs from that of Prometheus.", runbook: "docs/operations.md#tallystickclockwrong"}
+  - name: TallystickClockWrong stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_clock_seconds{member="a",group="0"}', values: 1+60x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickClockWrong, exp_alerts: []}

@@ -1,0 +1,156 @@
+# Prometheus alert rules for one member's nodes, which must be scraped as job "tallystick".
+# Each has an entry in docs/operations.md, and cases in alerts.test.yml.
+groups:
+  - name: tallystick
+    rules:
+      - alert: TallystickNodeDown
+        expr: up{job="tallystick"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#tallysticknodedown
+
+      - alert: TallystickNodeStuck
+        expr: tallystick_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node of {{ $labels.member }} is running but stuck."
+          runbook: docs/operations.md#tallysticknodestuck
+
+      - alert: TallystickNodeCutOff
+        expr: tallystick_standing{standing="cut_off"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node of {{ $labels.member }} cannot reach a quorum."
+          runbook: docs/operations.md#tallysticknodecutoff
+
+      - alert: TallystickNoMemberToSpare
+        expr: sum without (peer) (tallystick_peers_alive) == tallystick_quorum
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure would stop group {{ $labels.group }}."
+          runbook: docs/operations.md#tallysticknomembertospare
+
+      - alert: TallystickPeerDown
+        expr: tallystick_peers_alive == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} does not hear {{ $labels.peer }}."
+          runbook: docs/operations.md#tallystickpeerdown
+
+      - alert: TallystickPeerMisbehaving
+        expr: >-
+          increase(tallystick_peers_messages_rejected_total[15m]) > 0
+          or increase(tallystick_peers_equivocations_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.peer }} has sent {{ $labels.member }} what no honest node sends."
+          runbook: docs/operations.md#tallystickpeermisbehaving
+
+      - alert: TallystickAppAbusingTags
+        expr: tallystick_signatures_members_suspected > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has caught an app sending bad signatures."
+          runbook: docs/operations.md#tallystickappabusingtags
+
+      - alert: TallystickNodeShunned
+        expr: tallystick_peers_shunned == 1 and tallystick_peers_alive == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} is up, but the others let it lead nothing."
+          runbook: docs/operations.md#tallysticknodeshunned
+
+      - alert: TallystickNodeBehind
+        expr: >-
+          tallystick_standing{standing="catching_up"} == 1
+          or ignoring (standing) tallystick_partitions_abstaining > 0
+          or ignoring (standing) tallystick_rebuild_batches_behind > 10000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node of {{ $labels.member }} has not caught up for ten minutes."
+          runbook: docs/operations.md#tallysticknodebehind
+
+      - alert: TallystickPartitionsLeaderless
+        expr: tallystick_partitions_leaderless > 0 and ignoring (standing) tallystick_standing{standing="current"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions of group {{ $labels.group }} are waiting for a leader."
+          runbook: docs/operations.md#tallystickpartitionsleaderless
+
+      - alert: TallystickLeadersChanging
+        expr: increase(tallystick_leader_changes_total[5m]) > tallystick_partitions / 10
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leaders keep changing in group {{ $labels.group }}."
+          runbook: docs/operations.md#tallystickleaderschanging
+
+      - alert: TallystickDiskFull
+        expr: tallystick_disk_refusing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node of {{ $labels.member }} refuses publishes for lack of room."
+          runbook: docs/operations.md#tallystickdiskfull
+
+      - alert: TallystickDiskFilling
+        expr: predict_linear(tallystick_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.member }} will be full within six hours."
+          runbook: docs/operations.md#tallystickdiskfilling
+
+      - alert: TallystickDiskSlow
+        expr: >-
+          rate(tallystick_disk_flush_seconds_total[5m]) / rate(tallystick_disk_flushes_total[5m]) > 0.05
+          or tallystick_disk_unsaved_bytes > 768 * 1024 * 1024
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.member }} does not keep up."
+          runbook: docs/operations.md#tallystickdiskslow
+
+      - alert: TallystickDiskDamaged
+        expr: >-
+          tallystick_scrub_damage_waiting > 0 or increase(tallystick_scrub_repaired_total[1h]) > 0
+          or increase(tallystick_disk_damaged_reads_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The node of {{ $labels.member }} has found damage on its disk."
+          runbook: docs/operations.md#tallystickdiskdamaged
+
+      - alert: TallystickOverloaded
+        expr: >-
+          rate(tallystick_clients_slices_held_total[5m]) > rate(tallystick_clients_slices_taken_total[5m]) / 2
+          or rate(tallystick_replica_busy_seconds_total[5m]) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node of {{ $labels.member }} is offered more than it can take."
+          runbook: docs/operations.md#tallystickoverloaded
+
+      - alert: TallystickOpenFilesRunningOut
+        expr: process_files_open_files{job="tallystick"} / process_files_max_files > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node of {{ $labels.member }} is near its limit on open files."
+          runbook: docs/operations.md#tallystickopenfilesrunningout
+
+      - alert: TallystickClockWrong
+        expr: abs(tallystick_clock_seconds - timestamp(tallystick_clock_seconds)) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.member }} differs from that of Prometheus."
+          runbook: docs/operations.md#tallystickclockwrong

@@ -1,0 +1,9 @@
+# For a Prometheus on the node's own machine. List one target for each of your nodes: its "httpListen".
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: tallystick
+    static_configs:
+      - targets: ["127.0.0.1:7300"]

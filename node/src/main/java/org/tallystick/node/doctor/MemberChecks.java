@@ -1,0 +1,73 @@
+package org.tallystick.node.doctor;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.local.StatusProbe;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.config.ClientProfile;
+
+/** Calls every other node of the group as an app, which proves its key and shows its clock. */
+final class MemberChecks {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private MemberChecks() {}
+
+    static List<Finding> run(NodeConfig config, @Nullable ClientProfile profile) {
+        Seat seat = config.seat();
+        if (profile == null || !profile.roster().exchange().equals(seat.roster().exchange())) {
+            return List.of(Finding.skipped(
+                    "members",
+                    "The other nodes' keys and clocks were not checked.",
+                    "Pass --profile with the profile of any app of this exchange."));
+        }
+        var findings = new ArrayList<Finding>();
+        var aheadMillis = new LinkedHashMap<String, Long>();
+        try (var probe = new StatusProbe(profile.withRoster(seat.roster()))) {
+            Map<String, CompletableFuture<Long>> answers = new LinkedHashMap<>();
+            for (int member = 0; member < seat.size(); member++) {
+                if (member != seat.member()) {
+                    answers.put(seat.roster().memberName(member), askTime(probe, member, seat.groupId()));
+                }
+            }
+            answers.forEach((name, answer) -> {
+                try {
+                    aheadMillis.put(name, answer.join());
+                } catch (CompletionException e) {
+                    findings.add(
+                            Finding.warning(
+                                    "members",
+                                    "The client port of " + name + " failed: "
+                                            + (e.getCause() instanceof TransportException cause
+                                                    ? cause.getMessage()
+                                                    : "no answer")
+                                            + ".",
+                                    "Apps here cannot move to that member. Check its address in the roster, and tell its operator."));
+                }
+            });
+        }
+        if (findings.isEmpty()) {
+            findings.add(Finding.ok("members", "Every other node proves its key on its client port."));
+        }
+        findings.add(ClockChecks.compare(
+                aheadMillis, seat.maxFaulty(), config.tuning().clockToleranceMillis()));
+        return findings;
+    }
+
+    /** The least by which its clock is ahead of this machine's: it was read between the question and the answer. */
+    private static CompletableFuture<Long> askTime(StatusProbe probe, int member, int group) {
+        long before = System.currentTimeMillis();
+        return probe.ask(member, group, false, PATIENCE).thenApply(status -> {
+            long after = Math.max(before, System.currentTimeMillis());
+            long theirs = Math.max(0, status.counters().getOrDefault("clock.millis", 0L));
+            return theirs - Math.clamp(theirs, before, after);
+        });
+    }
+}

@@ -1,0 +1,57 @@
+package org.tallystick.node.doctor;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.Optional;
+import org.tallystick.consensus.Seat;
+import org.tallystick.node.NodeConfig;
+
+/** What the configured node says at {@code /ready}. */
+record RunningNode(boolean isReady, String problem, long openFileLimit) {
+    private static final int PATIENCE_MILLIS = 5000;
+    private static final int MAX_ANSWER_BYTES = 4096;
+
+    /** Empty if nothing answers, or something other than this node does. */
+    static Optional<RunningNode> find(NodeConfig config) {
+        if (config.httpListen() == null) {
+            return Optional.empty();
+        }
+        try {
+            JsonNode answer = ask(URI.create("http://" + config.httpListen() + "/ready"));
+            Seat seat = config.seat();
+            boolean isThisNode = answer.path("exchange")
+                            .asText()
+                            .equals(seat.roster().exchange().toString())
+                    && answer.path("member").asText().equals(seat.roster().memberName(seat.member()))
+                    && answer.path("group").asInt() == seat.groupId();
+            var node = new RunningNode(
+                    answer.path("ok").asBoolean(),
+                    answer.path("problem").asText(),
+                    answer.path("openFileLimit").asLong());
+            return isThisNode ? Optional.of(node) : Optional.empty();
+        } catch (IOException | IllegalArgumentException noAnswer) {
+            return Optional.empty();
+        }
+    }
+
+    Finding finding() {
+        return isReady
+                ? Finding.ok("node", "It is running, and ready.")
+                : Finding.warning(
+                        "node", "It is running, but not ready. " + problem, "See its log, and `tally status`.");
+    }
+
+    private static JsonNode ask(URI uri) throws IOException {
+        var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        http.setConnectTimeout(PATIENCE_MILLIS);
+        http.setReadTimeout(PATIENCE_MILLIS);
+        try (InputStream body = http.getResponseCode() == 200 ? http.getInputStream() : http.getErrorStream()) {
+            return new ObjectMapper().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.tallystick.node.http;
+
+import java.net.URI;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** What answers each path. Fill it before the port starts. Handlers run side by side, and may wait briefly. */
+public final class Routes {
+    private final TreeMap<String, Function<URI, Response>> handlers = new TreeMap<>();
+
+    /** A path that ends in a slash also answers all below it that has no handler of its own. */
+    public Routes get(String path, Function<URI, Response> handler) {
+        if (handlers.putIfAbsent(path, handler) != null) {
+            throw new IllegalArgumentException("Two handlers answer " + path);
+        }
+        return this;
+    }
+
+    Response answer(URI uri) {
+        String path = String.valueOf(uri.getRawPath());
+        // Backwards, so that the longest match comes first.
+        for (Map.Entry<String, Function<URI, Response>> route :
+                handlers.descendingMap().entrySet()) {
+            String known = route.getKey();
+            if (path.equals(known) || (known.endsWith("/") && path.startsWith(known))) {
+                return route.getValue().apply(uri);
+            }
+        }
+        return Response.text(404, "There is nothing here. Try " + String.join(", ", handlers.keySet()) + ".");
+    }
+}

@@ -1,0 +1,120 @@
+package org.tallystick.node.monitor;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.Conduct;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.Chores;
+import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.Statistics;
+
+/**
+ * Looks at the replica once a second, and keeps what it saw. So however often others ask, the replica's thread does no more
+ * work, and they get an answer even when that thread is stuck. Thread-safe.
+ */
+public final class Vitals {
+    /** Far longer than any pause under load, since whoever polls the health may restart the node. */
+    static final long STUCK_MICROS = 30_000_000;
+
+    private record Look(long atNanos, ReplicaStatus status, List<Conduct> conduct) {}
+
+    private final int members;
+    private final Inbox inbox;
+    private final LongSupplier flushWaitingMicros;
+    private final BooleanSupplier isLeaving;
+    private final Statistics statistics;
+    private final AtomicBoolean isAsking = new AtomicBoolean();
+    private volatile Look last;
+
+    public Vitals(
+            Seat seat, Inbox inbox, LongSupplier flushWaitingMicros, BooleanSupplier isLeaving, Statistics statistics) {
+        this.inbox = inbox;
+        this.flushWaitingMicros = flushWaitingMicros;
+        this.isLeaving = isLeaving;
+        this.statistics = statistics;
+        members = seat.size();
+        var starting = new ReplicaStatus(
+                Standing.CATCHING_UP,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                Collections.nCopies(members, false),
+                Collections.nCopies(members, 0));
+        last = new Look(System.nanoTime(), starting, Collections.nCopies(members, new Conduct(false, 0)));
+        statistics.gauge("clock.millis", System::currentTimeMillis);
+        statistics.gauge("disk.flush-waiting-micros", flushWaitingMicros);
+        for (int member = 0; member < members; member++) {
+            int peer = member;
+            statistics.gauge(
+                    "peers.shunned." + peer, () -> last.conduct.get(peer).isShunned() ? 1 : 0);
+            statistics.total(
+                    "peers.equivocations." + peer, () -> last.conduct.get(peer).equivocations());
+        }
+    }
+
+    public void start(Chores chores) {
+        chores.every(Duration.ofSeconds(1), () -> {
+            if (isAsking.compareAndSet(false, true)) {
+                inbox.add(this::look);
+            }
+        });
+    }
+
+    ReplicaStatus status() {
+        return last.status;
+    }
+
+    /** Only what is wrong with this process itself. The others' failures never make it unhealthy. */
+    Optional<String> whyUnhealthy() {
+        long silentMicros = (System.nanoTime() - last.atNanos) / 1000;
+        long waitingMicros = flushWaitingMicros.getAsLong();
+        if (silentMicros > STUCK_MICROS) {
+            return Optional.of("The replica's thread has not answered for " + silentMicros / 1_000_000 + " s.");
+        }
+        if (waitingMicros > STUCK_MICROS) {
+            return Optional.of("A write has waited " + waitingMicros / 1_000_000 + " s for the disk.");
+        }
+        return Optional.empty();
+    }
+
+    /** Empty if the node does its full part, so that another member's may be stopped. */
+    Optional<String> whyNotReady() {
+        return whyUnhealthy().or(() -> whyNotReady(status()));
+    }
+
+    private Optional<String> whyNotReady(ReplicaStatus status) {
+        if (isLeaving.getAsBoolean()) {
+            return Optional.of("It is stopping.");
+        }
+        if (status.standing() != Standing.CURRENT) {
+            return Optional.of(
+                    status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
+        }
+        if (status.abstaining() > 0) {
+            return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");
+        }
+        if (statistics.snapshot().getOrDefault("disk.refusing", 0L) != 0) {
+            return Optional.of("Its disk is nearly full.");
+        }
+        return Optional.empty();
+    }
+
+    private void look(Replica replica) {
+        isAsking.set(false);
+        List<Conduct> conduct =
+                IntStream.range(0, members).mapToObj(replica::conduct).toList();
+        last = new Look(System.nanoTime(), replica.status(), conduct);
+    }
+}

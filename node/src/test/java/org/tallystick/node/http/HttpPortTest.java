@@ -1,0 +1,108 @@
+package org.tallystick.node.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.local.FreePorts;
+
+@Timeout(120)
+class HttpPortTest {
+    private final Address address = FreePorts.next();
+    private final HttpPort port = new HttpPort(
+            address,
+            new Routes()
+                    .get("/hello", _ -> Response.text(200, "hello"))
+                    .get("/files/", uri -> Response.text(200, "file " + uri.getPath()))
+                    .get("/files/bug", _ -> {
+                        throw new IllegalStateException("a secret");
+                    }));
+
+    @AfterEach
+    void close() {
+        port.close();
+    }
+
+    @Test
+    void itAnswersItsRoutesAndRefusesAllElse() throws Exception {
+        port.start();
+        awaitService();
+
+        assertThat(send("GET /files/a/b?x=1", "")).endsWith("file /files/a/b\n");
+        assertThat(send("HEAD /hello", "")).contains(" 200 ").doesNotContain("hello");
+        assertThat(send("GET /hello/there", "")).contains(" 404 ");
+        assertThat(send("POST /hello", "")).contains(" 405 ");
+        assertThat(send("GET /files/bug", "")).contains(" 500 ").doesNotContain("secret");
+        assertThat(send("GET /hello", "Large: " + "x".repeat(20_000) + "\r\n")).isEmpty();
+        assertThat(send("GET /" + "x".repeat(20_000), "")).isEmpty();
+    }
+
+    @Test
+    void aCrowdThatStallsIsBoundedAndThenThrownOut() throws Exception {
+        port.start();
+        awaitService();
+        var crowd = new ArrayList<Socket>();
+        for (int i = 0; i < 2 * HttpPort.MAX_CONNECTIONS; i++) {
+            crowd.add(new Socket(address.host(), address.port()));
+            // Some never finish their request, and some never begin.
+            if (i % 4 != 0) {
+                crowd.getLast().getOutputStream().write("GET /hel".getBytes(US_ASCII));
+            }
+        }
+
+        for (Socket socket : crowd) {
+            try (socket) {
+                assertThat(readAll(socket)).isEmpty();
+            }
+        }
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread -> thread.getName().matches("http-[0-9]+"))
+                .hasSizeBetween(1, HttpPort.MAX_CONNECTIONS);
+        awaitService();
+    }
+
+    @Test
+    void aPortThatIsTakenIsTriedAgain() throws Exception {
+        try (var _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress());
+                var neverOpened = new HttpPort(address, new Routes())) {
+            port.start();
+            neverOpened.start();
+            Thread.sleep(500);
+        }
+        awaitService();
+    }
+
+    private void awaitService() throws IOException, InterruptedException {
+        while (!send("GET /hello", "").endsWith("hello\n")) {
+            Thread.sleep(50);
+        }
+    }
+
+    private String send(String request, String headers) throws IOException {
+        try (var socket = new Socket(address.host(), address.port())) {
+            socket.getOutputStream()
+                    .write((request + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n").getBytes(US_ASCII));
+            return readAll(socket);
+        } catch (SocketException refused) {
+            return "";
+        }
+    }
+
+    private static String readAll(Socket socket) throws IOException {
+        socket.setSoTimeout(60_000);
+        try {
+            return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+        } catch (SocketException reset) {
+            return "";
+        }
+    }
+}
