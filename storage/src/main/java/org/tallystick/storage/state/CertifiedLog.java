@@ -14,6 +14,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.PublisherNumbers;
@@ -26,8 +27,12 @@ final class CertifiedLog {
     /** Oldest first. */
     private final List<GrowingBlock> recent = new ArrayList<>(2);
 
-    /** As of the last checkpoint or jump. Its head means nothing. */
-    private LogBounds trim;
+    // The parts of its bounds. The start is in its byte form and written over, so a trim leaves the collector nothing
+    // to move.
+    private final ByteWriter start = new ByteWriter(128);
+    private long skippedTo;
+    private long checkpointHeight;
+    private @Nullable CertifiedCheckpoint peersCheckpoint;
 
     private volatile long startHeight;
 
@@ -64,7 +69,8 @@ final class CertifiedLog {
     }
 
     LogBounds bounds() {
-        return trim.withHead(head);
+        return new LogBounds(
+                ChainHead.read(new ByteReader(start.array())), head, skippedTo, checkpointHeight, peersCheckpoint);
     }
 
     ChainHead head() {
@@ -76,7 +82,10 @@ final class CertifiedLog {
     }
 
     private void setBounds(LogBounds bounds) {
-        trim = bounds.withHead(bounds.start());
+        start.clear().put(bounds.start());
+        skippedTo = bounds.skippedTo();
+        checkpointHeight = bounds.checkpointHeight();
+        peersCheckpoint = bounds.peersCheckpoint();
         startHeight = bounds.start().height();
         head = bounds.head();
         height = head.height();
@@ -98,7 +107,7 @@ final class CertifiedLog {
                 open.close();
             }
             open = new GrowingBlock(
-                    sequences.blockStart(head, trim.skippedTo(), summary.history()),
+                    sequences.blockStart(head, skippedTo, summary.history()),
                     Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()),
                     certificate);
             recent.add(open);
@@ -116,7 +125,7 @@ final class CertifiedLog {
             sequences.put(publishers.assign(header.publisher()), header.session(), header.nextSequence(), height);
         }
         if (batch.checkpoint() != null) {
-            setBounds(trim.after(batch));
+            setBounds(bounds().after(batch));
         }
     }
 

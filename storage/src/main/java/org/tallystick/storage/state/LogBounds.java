@@ -38,10 +38,6 @@ public record LogBounds(
         return height > start.height() && height <= head.height();
     }
 
-    LogBounds withHead(ChainHead later) {
-        return new LogBounds(start, later, skippedTo, checkpointHeight, peersCheckpoint);
-    }
-
     LogBounds after(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
         boolean isOlderThanKnown = peersCheckpoint != null
