@@ -120,6 +120,10 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.topic(name));
     }
 
+    public Governance governance() {
+        return new Governance(this, driver);
+    }
+
     public CompletableFuture<TopicList> listTopics() {
         return call(driver.engine::listTopics);
     }

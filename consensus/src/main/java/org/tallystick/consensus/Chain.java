@@ -23,7 +23,7 @@ final class Chain {
     private record Link(Batch batch, int chargedTo) {}
 
     private final Context context;
-    private final Retention retention;
+    private Retention retention;
 
     /** The one line of held batches that this replica backs in its present view, from the certified head up. */
     private final List<Link> backed = new ArrayList<>(2);
@@ -53,6 +53,12 @@ final class Chain {
         this.certified = certified;
         onHeadMoved();
         held.forEach(this::hold);
+    }
+
+    /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
+    void setRetention(Retention latest) {
+        retention = latest;
+        checkpointDueAtMillis = summary.checkpointDueAtMillis(latest);
     }
 
     Retention retention() {
@@ -143,14 +149,14 @@ final class Chain {
 
     /** The one checkpoint that may follow the tip with this time, or null if none is due by then. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis) {
+    Checkpoint checkpointAt(long timeMillis, Retention inForce) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
-            atTip.add(link.batch(), retention);
+            atTip.add(link.batch());
         }
-        return timeMillis < atTip.checkpointDueAtMillis(retention)
+        return timeMillis < atTip.checkpointDueAtMillis(inForce)
                 ? null
-                : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), retention);
+                : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
     }
 
     /** Holds a batch that no leader is charged for. Returns false if it was held already. */
@@ -246,7 +252,7 @@ final class Chain {
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
             sequences.certify(batch.slices());
-            summary.add(batch, retention);
+            summary.add(batch);
             certified = batch.head();
         }
         onHeadMoved();

@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.List;
 import java.util.Objects;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 
 /** Sees to it that each partition's checkpoints are made when due. A partition with nothing to seal or trim has none. */
@@ -36,10 +37,14 @@ final class Checkpoints {
     }
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */
-    static boolean isValid(Chain chain, Batch batch, long clockMillis) {
+    static boolean isValid(Partition partition, Batch batch, long clockMillis, long settledHeight) {
+        long height = batch.header().governanceHeight();
+        Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        return Math.abs(time - clockMillis) <= chain.retention().clockSlackMillis()
-                && Objects.requireNonNull(batch.checkpoint()).equals(chain.checkpointAt(time));
+        return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
+                // Or a leader could go on trimming by a retention that has been lengthened.
+                && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
+                && Objects.requireNonNull(batch.checkpoint()).equals(partition.chain.checkpointAt(time, retention));
     }
 
     void tick() {

@@ -102,6 +102,8 @@ final class Deadlines {
             if (context.diskSpace != DiskSpace.ENOUGH || context.isStoreFull) {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
+            } else if (requests.isOverItsRate(backlog)) {
+                backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
                 chase(partition, backlog, waited, allowed);
                 // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.

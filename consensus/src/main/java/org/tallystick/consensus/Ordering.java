@@ -225,13 +225,15 @@ final class Ordering {
             return false;
         }
         if (slot.batch.checkpoint() != null) {
-            return Checkpoints.isValid(partition.chain, slot.batch, clock);
+            return Checkpoints.isValid(partition, slot.batch, clock, partitions.rights.settledHeight());
         }
         return slot.isAdmitted
                 && !(partition.checksSignatures && slot.hasTags)
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
+                && partitions.rights.allowsAll(partition, slot.batch)
+                && partitions.rates.admitsAll(slot.batch)
                 && partition.chain.sequences().areNext(slot.batch.slices());
     }
 
@@ -258,6 +260,7 @@ final class Ordering {
             partition.markChanged();
         }
         if (isCertified) {
+            partitions.rates.onLogged(slot.batch);
             settlement.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
             rounds.close(slot);
         }

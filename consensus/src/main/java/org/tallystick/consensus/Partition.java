@@ -10,6 +10,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -25,6 +26,12 @@ final class Partition {
 
     /** True if its topic has every replica check every signature. Its slices travel without tags. */
     final boolean checksSignatures;
+
+    /** Null for the governance log. */
+    final @Nullable TopicHistory topic;
+
+    /** True if its topic has ever been closed to some publisher. It spares the others a look at the topic. */
+    boolean isRestricted;
 
     final Chain chain;
     /** Its leaves in unfinished rounds, lowest first. */
@@ -81,16 +88,17 @@ final class Partition {
     private long inheritedHeight;
     private @Nullable Ballots ballots;
 
-    Partition(
-            Context context, long createdAt, Retention retention, boolean checksSignatures, RecoveredPartition stored) {
-        this.checksSignatures = checksSignatures;
+    Partition(Context context, long createdAt, @Nullable TopicHistory topic, RecoveredPartition stored) {
+        this.topic = topic;
+        this.checksSignatures = topic != null && topic.latest().checksSignatures();
+        this.isRestricted = topic != null && topic.hasRestrictedPublishers();
         this.context = context;
         this.id = stored.partition();
         this.createdAt = createdAt;
         ChainHead genesis = ChainHead.genesis(context.seat.roster().exchange(), id);
         chain = new Chain(
                 context,
-                retention,
+                retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
                 Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
                 stored.sequences(),
@@ -112,6 +120,17 @@ final class Partition {
             startFromLock();
         }
         inheritedHeight = 0;
+    }
+
+    /** The governance log is kept for ever. */
+    Retention retentionAt(long governanceHeight) {
+        return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
+    }
+
+    /** Its topic may have been changed. */
+    void onRevised() {
+        isRestricted = topic != null && topic.hasRestrictedPublishers();
+        chain.setRetention(retentionAt(Long.MAX_VALUE));
     }
 
     long view() {

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,8 @@ final class Partitions {
     /** A new batch must be judged under all the governance that a voter has held for this long. */
     private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
 
-    private record Learned(long at, long height) {}
+    final Rights rights;
+    final Rates rates;
 
     private final Context context;
     private final Catalog catalog;
@@ -29,8 +29,7 @@ final class Partitions {
     /** Null in a group that only follows the log, so that no message can make it vote there. */
     private final @Nullable Partition governance;
 
-    private final ArrayDeque<Learned> recentGovernance = new ArrayDeque<>();
-    private long settledGovernanceHeight;
+    private final SettledHeight settled = new SettledHeight(GOVERNANCE_GRACE_MICROS, 0);
     private boolean isImpostor;
     /** In a following group: true while a partition that is new to this replica may be one that it once voted in. */
     boolean mayLackGovernance;
@@ -48,6 +47,8 @@ final class Partitions {
             governance.mayPropose = true;
         }
         recovered.governance().forEach(batch -> create(batch, stored));
+        rights = new Rights(context, catalog);
+        rates = new Rates(context, catalog);
     }
 
     @Nullable
@@ -74,15 +75,11 @@ final class Partitions {
 
     /** The lowest governance height that this replica accepts in a new batch. */
     long minGovernanceHeight() {
-        while (!recentGovernance.isEmpty()
-                && context.since(recentGovernance.getFirst().at()) > GOVERNANCE_GRACE_MICROS) {
-            settledGovernanceHeight = recentGovernance.removeFirst().height();
-        }
-        return settledGovernanceHeight;
+        return settled.at(context.now);
     }
 
     void applyGovernance(Batch batch) {
-        recentGovernance.add(new Learned(context.now, batch.height()));
+        settled.onLearned(batch.height(), context.now);
         context.outbox.hurry();
         for (Partition partition : create(batch, Map.of())) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
@@ -90,12 +87,17 @@ final class Partitions {
             partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
             partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
         }
+        rights.onLearned(batch.height());
+        rates.onGovernance();
     }
 
     private List<Partition> create(Batch batch, Map<Integer, RecoveredPartition> stored) {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
         List<Topic> topics = catalog.apply(batch);
+        if (catalog.revisedAtHeight() == batch.height()) {
+            all.forEach(Partition::onRevised);
+        }
         if (catalog.roster().groups().size() > groupsBefore) {
             onGroupsAdded(groupsBefore);
         }
@@ -122,10 +124,9 @@ final class Partitions {
 
     private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
         var blank = new RecoveredPartition(id, 0, 0, null, Map.of(), List.of(), null, null, null, null);
-        boolean checksSignatures =
-                catalog.topicOf(id).filter(Topic::checksSignatures).isPresent();
-        var partition = new Partition(
-                context, createdAt, catalog.retentionOf(id), checksSignatures, stored.getOrDefault(id, blank));
+
+        var partition =
+                new Partition(context, createdAt, catalog.historyOf(id).orElse(null), stored.getOrDefault(id, blank));
         byId.put(id, partition);
         all.add(partition);
         return partition;

@@ -136,8 +136,10 @@ final class Proposer {
             return null;
         }
         Seat seat = context.seat;
-        Checkpoint checkpoint =
-                Checkpoints.mayPropose(context, partition) ? partition.chain.checkpointAt(context.wallMillis) : null;
+        Checkpoint checkpoint = Checkpoints.mayPropose(context, partition)
+                ? partition.chain.checkpointAt(
+                        context.wallMillis, partition.retentionAt(governanceHeightFor(partition)))
+                : null;
         if (checkpoint != null) {
             return new Proposal.Entry(
                     partition.view(),
@@ -170,18 +172,25 @@ final class Proposer {
         return new Proposal.Entry(partition.view(), batch, List.of(admissions));
     }
 
+    /** The one that the next batch will name, as heights never fall. */
+    private long governanceHeightFor(Partition partition) {
+        return Math.max(partition.chain.tip().governanceHeight(), partitions.governanceHeightToPropose());
+    }
+
     /** Takes each publisher's next slices. Those that filled a batch go to the back of the line for the next. */
     private List<Submission> choose(Partition partition) {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
         Sequences sequences = partition.chain.sequences();
         Sequences.Trial quotas = sequences.trial();
+        long governanceHeight = governanceHeightFor(partition);
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = sequences.atTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
-                if (!quotas.admit(next.header())) {
+                if (!partitions.rights.allows(partition, entry.getKey().app(), governanceHeight)
+                        || !quotas.admit(next.header())) {
                     break;
                 }
                 bytes += next.submission().sizeBytes();

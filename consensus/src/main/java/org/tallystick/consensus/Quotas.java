@@ -4,60 +4,69 @@ import java.util.Arrays;
 import java.util.Map;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * Counts, for each member's apps, what a partition must remember for ever: its publishers, and in the governance log its
- * records too. Each member has an equal share, so that one who abuses it shuts out nobody's apps but its own (P6).
+ * records too. Each member has an equal share, so that one who abuses it shuts out nobody's apps but its own (P6). In the
+ * governance log a member's {@link Courier} has a share apart from its other apps.
  */
 final class Quotas {
-    private final long maxRecords;
+    private final int members;
+    private final boolean isGovernance;
     private final int[] publishers;
     private final long[] records;
 
     Quotas(int partition, int members) {
-        this(
-                partition == Catalog.GOVERNANCE_PARTITION ? Catalog.MAX_COMMANDS_PER_MEMBER : Long.MAX_VALUE,
-                new int[members],
-                new long[members]);
+        this.members = members;
+        isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
+        publishers = new int[isGovernance ? 2 * members : members];
+        records = new long[publishers.length];
     }
 
-    private Quotas(long maxRecords, int[] publishers, long[] records) {
-        this.maxRecords = maxRecords;
-        this.publishers = publishers;
-        this.records = records;
+    private Quotas(Quotas original) {
+        members = original.members;
+        isGovernance = original.isGovernance;
+        publishers = original.publishers.clone();
+        records = original.records.clone();
     }
 
     Quotas copy() {
-        return new Quotas(maxRecords, publishers.clone(), records.clone());
+        return new Quotas(this);
     }
 
     void recount(Map<PublisherId, SequenceState> sequences) {
         Arrays.fill(publishers, 0);
         Arrays.fill(records, 0);
         sequences.forEach((publisher, state) -> {
-            publishers[publisher.app().member()]++;
-            records[publisher.app().member()] += state.nextSequence();
+            publishers[shareOf(publisher)]++;
+            records[shareOf(publisher)] += state.nextSequence();
         });
     }
 
     boolean hasRoomFor(SliceHeader slice) {
-        int member = slice.publisher().app().member();
+        int share = shareOf(slice.publisher());
+        int maxRecords = share < members ? Catalog.MAX_COMMANDS_PER_MEMBER : Courier.MAX_COMMANDS;
         return (slice.firstSequence() != 0
-                        || publishers[member] < Limits.MAX_PUBLISHERS_PER_PARTITION / publishers.length)
-                && records[member] + slice.count() <= maxRecords;
+                        || publishers[share] < Limits.MAX_PUBLISHERS_PER_PARTITION / publishers.length)
+                && (!isGovernance || records[share] + slice.count() <= maxRecords);
     }
 
     /** Counts the slice, unless there is no room for it. */
     boolean admit(SliceHeader slice) {
         boolean hasRoom = hasRoomFor(slice);
         if (hasRoom) {
-            int member = slice.publisher().app().member();
-            publishers[member] += slice.firstSequence() == 0 ? 1 : 0;
-            records[member] += slice.count();
+            int share = shareOf(slice.publisher());
+            publishers[share] += slice.firstSequence() == 0 ? 1 : 0;
+            records[share] += slice.count();
         }
         return hasRoom;
+    }
+
+    private int shareOf(PublisherId publisher) {
+        return publisher.app().member() + (isGovernance && Courier.is(publisher.app()) ? members : 0);
     }
 }

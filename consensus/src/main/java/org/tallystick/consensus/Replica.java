@@ -322,6 +322,9 @@ public final class Replica {
 
     private void followUpGovernance() {
         if (governanceFollowedUp != partitions.governanceHeight()) {
+            if (partitions.rights.revisedAtHeight() > governanceFollowedUp) {
+                requests.dropForbidden();
+            }
             governanceFollowedUp = partitions.governanceHeight();
             ordering.retryAll();
             requests.retryEarly();

@@ -52,7 +52,11 @@ final class Requests {
             }
         } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
             refuse(request, Refusal.DISK_FULL);
-        } else if (!isCheckedEnough(partition, request)) {
+        } else if (!partitions.rights.allowsNow(partition, header.publisher().app())) {
+            refuse(request, Refusal.FORBIDDEN);
+        } else if (!isCheckedEnough(partition, request)
+                || !partitions.rights.allows(
+                        partition, header.publisher().app(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
             queue(partition, request);
@@ -74,10 +78,17 @@ final class Requests {
         if (rival != null && !replaces(request, rival)) {
             return;
         }
+        if (!partitions.rates.admits(header, isLocal(request))) {
+            refuse(request, Refusal.THROTTLED);
+            return;
+        }
         boolean isNext = isNext(partition, request);
         if (!allowances.hasRoom(request, isNext)) {
             refuse(request, Refusal.BUSY);
             return;
+        }
+        if (isLocal(request)) {
+            partitions.rates.onTaken(request.submission().slice());
         }
         if (backlog == null) {
             backlog = new Backlog();
@@ -155,6 +166,28 @@ final class Requests {
             }
         }
         return hadSlices;
+    }
+
+    /** Drops what may no longer be logged, so that no leader is timed for it. */
+    void dropForbidden() {
+        for (Partition partition : partitions.all()) {
+            for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+                Backlog backlog = backlogs.next();
+                if (!partitions.rights.allowsNow(
+                        partition, backlog.first().header().publisher().app())) {
+                    for (Backlog.Request request : backlog.byFirstSequence.values()) {
+                        allowances.release(request);
+                        refuse(request, Refusal.FORBIDDEN);
+                    }
+                    backlogs.remove();
+                    partition.markChanged();
+                }
+            }
+        }
+    }
+
+    boolean isOverItsRate(Backlog backlog) {
+        return partitions.rates.excusesLeader(backlog.first().header());
     }
 
     void onCertified(Partition partition, List<Batch> batches) {

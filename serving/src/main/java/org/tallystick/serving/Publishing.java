@@ -60,6 +60,9 @@ final class Publishing {
         if (!publisher.app().equals(app)) {
             return Refusal.NOT_AUTHENTIC;
         }
+        if (session.isRevoked()) {
+            return Refusal.FORBIDDEN;
+        }
         if (shard.standing != Standing.CURRENT) {
             return Refusal.UNAVAILABLE;
         }

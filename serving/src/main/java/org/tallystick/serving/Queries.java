@@ -24,7 +24,9 @@ final class Queries {
     void answer(ToNode.SequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(id, partition, (log, _) -> switch (log.latestOf(partition, query.publisher())
+        // An app that may only publish still needs to know how far it has come.
+        boolean isOwn = query.publisher().app().equals(session.app) && !session.isRevoked();
+        answerFromLog(id, partition, isOwn, (log, _) -> switch (log.latestOf(partition, query.publisher())
                 .orElse(null)) {
             case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
             case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
@@ -64,7 +66,7 @@ final class Queries {
     void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();
-        Problem problem = session.problemWith(partition);
+        Problem problem = session.isRevoked() ? Problem.FORBIDDEN : session.problemWithReading(partition);
         if (problem != null) {
             fail(id, partition, problem);
         } else if (fetch.afterHeight() >= shard.heights.of(partition)) {
@@ -103,13 +105,14 @@ final class Queries {
         session.send(new ToClient.Heads(
                 query.id(),
                 query.partitions().stream()
-                        .map(partition -> new PartitionHeight(partition, shard.heights.of(partition)))
+                        .map(partition -> new PartitionHeight(
+                                partition, session.mayRead(partition) ? shard.heights.of(partition) : 0))
                         .toList()));
     }
 
     void answer(ToNode.StatusQuery query) {
-        if (isAwaitingStatus) {
-            session.send(new ToClient.Failed(query.id(), 0, Problem.BUSY));
+        if (isAwaitingStatus || session.isRevoked()) {
+            session.send(new ToClient.Failed(query.id(), 0, session.isRevoked() ? Problem.FORBIDDEN : Problem.BUSY));
             return;
         }
         isAwaitingStatus = true;
@@ -141,6 +144,15 @@ final class Queries {
     }
 
     private void answerFromLog(long id, int partition, BiFunction<LogReader, Long, ToClient> read) {
+        answerFromLog(id, partition, false, read);
+    }
+
+    private void answerFromLog(
+            long id, int partition, boolean isAboutItself, BiFunction<LogReader, Long, ToClient> read) {
+        if (!isAboutItself && session.problemWithReading(partition) == Problem.FORBIDDEN) {
+            fail(id, partition, Problem.FORBIDDEN);
+            return;
+        }
         session.reads.lookUp(partition, read, session::send, problem -> fail(id, partition, problem));
     }
 

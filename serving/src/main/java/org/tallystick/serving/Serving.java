@@ -44,6 +44,7 @@ public final class Serving {
     private final int groupId;
     private final ServingHost host;
     private final Catalog catalog;
+    private final Permissions permissions;
     private final Heights heights = new Heights();
     private final Waits waits;
     private final Counters counters = new Counters();
@@ -63,6 +64,7 @@ public final class Serving {
         this.host = host;
         waits = new Waits(seat, host);
         catalog = new Catalog(seat.roster());
+        permissions = new Permissions(catalog);
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
@@ -76,7 +78,16 @@ public final class Serving {
         }
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(new Shard(
-                    seat, inspector, history, host, thread, counters, waits, heights.copy(), threads.size())));
+                    seat,
+                    inspector,
+                    history,
+                    host,
+                    thread,
+                    counters,
+                    waits,
+                    heights.copy(),
+                    permissions,
+                    threads.size())));
         }
     }
 
@@ -95,6 +106,9 @@ public final class Serving {
                 for (Topic topic : hostedTopics(batch)) {
                     heights.add(topic, groupId);
                     notice(shard -> shard.heights.add(topic, groupId));
+                }
+                if (catalog.revisedAtHeight() == batch.height()) {
+                    notice(Shard::onRightsRevised);
                 }
             }
         }
@@ -183,8 +197,10 @@ public final class Serving {
     }
 
     private List<Topic> hostedTopics(Batch governance) {
-        return catalog.apply(governance).stream()
+        List<Topic> hosted = catalog.apply(governance).stream()
                 .filter(topic -> topic.groups().contains(groupId))
                 .toList();
+        permissions.follow(catalog, hosted);
+        return hosted;
     }
 }

@@ -3,6 +3,8 @@ package org.tallystick.serving;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Problem;
@@ -16,6 +18,7 @@ public final class Session {
     private static final int MAX_GATHERED_BYTES = 64 * Limits.KIB;
 
     final Shard shard;
+    final AppId app;
     final SessionReads reads;
     final Publishing publishing;
     final Subscriptions subscriptions;
@@ -26,6 +29,7 @@ public final class Session {
     private final List<Reply> gathered = new ArrayList<>();
     private int gatheredBytes;
     private final Queries queries;
+    private long revokedAtHeight;
     private final ClientLink link;
     private boolean isOverrun;
     private boolean isUnsettled;
@@ -33,6 +37,8 @@ public final class Session {
 
     Session(Shard shard, AppId app, ClientLink link) {
         this.shard = shard;
+        this.app = app;
+        this.revokedAtHeight = shard.permissions.revokedAt(app);
         this.link = link;
         this.reads = new SessionReads(this);
         this.publishing = new Publishing(this, app);
@@ -147,6 +153,31 @@ public final class Session {
             return Problem.UNAVAILABLE;
         }
         return shard.heights.isHosted(partition) ? null : Problem.UNKNOWN_PARTITION;
+    }
+
+    /** Like {@link #problemWith}, for what only the topic's readers may learn. A header's hashes can give a message away too. */
+    @Nullable
+    Problem problemWithReading(int partition) {
+        Problem problem = problemWith(partition);
+        return problem != null || mayRead(partition) ? problem : Problem.FORBIDDEN;
+    }
+
+    boolean mayRead(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION || (!isRevoked() && shard.permissions.mayRead(app, partition));
+    }
+
+    /** A revoked app gets the log as far as its revocation, so that it has proof. */
+    boolean mayReadGovernanceAfter(long height) {
+        return height < revokedAtHeight;
+    }
+
+    boolean isRevoked() {
+        return revokedAtHeight != Revocations.NEVER;
+    }
+
+    void onRightsRevised() {
+        revokedAtHeight = shard.permissions.revokedAt(app);
+        subscriptions.endForbidden();
     }
 
     void settleLater() {

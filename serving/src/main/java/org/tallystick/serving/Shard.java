@@ -29,6 +29,7 @@ public final class Shard {
     final ShardThread thread;
     final Counters counters;
     final History history;
+    final Permissions permissions;
     final DoorSizes doorSizes;
     final DiskReads promptReads;
     final DiskReads backlogReads;
@@ -65,7 +66,9 @@ public final class Shard {
             Counters counters,
             Waits waits,
             Heights heights,
+            Permissions permissions,
             int shardCount) {
+        this.permissions = permissions;
         this.inspector = inspector;
         this.host = host;
         this.thread = thread;
@@ -150,6 +153,10 @@ public final class Shard {
                 session.publishing.intake.refuseWaiting();
             }
         }
+    }
+
+    void onRightsRevised() {
+        sessions.forEach(Session::onRightsRevised);
     }
 
     void sendClientsAway() {

@@ -41,7 +41,8 @@ final class Subscriptions {
         for (PartitionHeight after : request.after()) {
             int partition = after.partition();
             unsubscribe(partition);
-            Problem problem = byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWith(partition) : Problem.BUSY;
+            Problem problem =
+                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWithReading(partition) : Problem.BUSY;
             if (problem != null) {
                 session.send(new ToClient.Failed(request.id(), partition, problem));
                 continue;
@@ -63,6 +64,14 @@ final class Subscriptions {
             shard.feeds.remove(subscription);
             shard.counters.subscriptions.decrement();
         }
+    }
+
+    void endForbidden() {
+        byPartition.values().stream()
+                .filter(subscription -> !session.mayRead(subscription.partition))
+                .toList()
+                .forEach(subscription -> end(
+                        subscription, new ToClient.Failed(subscription.id, subscription.partition, Problem.FORBIDDEN)));
     }
 
     void close() {
@@ -199,7 +208,9 @@ final class Subscriptions {
     }
 
     private boolean mayDeliver(Subscription subscription) {
-        return (creditBytes > 0 || isGovernance(subscription)) && shard.mayAnswer() && session.isWritable();
+        return (isGovernance(subscription) ? session.mayReadGovernanceAfter(subscription.height) : creditBytes > 0)
+                && shard.mayAnswer()
+                && session.isWritable();
     }
 
     private static boolean isGovernance(Subscription subscription) {

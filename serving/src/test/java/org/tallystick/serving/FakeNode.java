@@ -37,6 +37,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -222,7 +223,8 @@ final class FakeNode implements ServingHost, ShardThread {
     /** Announces a checkpoint that trims the partition up to this height. */
     void checkpoint(int partition, long trimHeight) {
         ChainHead head = head(partition);
-        var checkpoint = new Checkpoint(snapshot(partition, head.height()), snapshot(partition, trimHeight));
+        var checkpoint =
+                new Checkpoint(snapshot(partition, head.height()), snapshot(partition, trimHeight), Retention.DEFAULT);
         Batch batch = Batch.checkpointAfter(head, 0, 0, timeMillis, 0, checkpoint);
         heads.put(partition, batch.head());
         announce(List.of(batch));

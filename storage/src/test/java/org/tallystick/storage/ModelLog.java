@@ -70,7 +70,7 @@ final class ModelLog {
         LogSummary summary = base != null
                 ? LogSummary.at(base)
                 : LogSummary.empty(ChainHead.genesis(Samples.ROSTER.exchange(), partition));
-        upTo(height).forEach(batch -> summary.add(batch, retention, _ -> {}));
+        upTo(height).forEach(batch -> summary.add(batch, _ -> {}));
         return summary;
     }
 

@@ -98,7 +98,7 @@ final class Traffic {
 
     private Batch add(Log log, Batch batch) {
         log.head = batch.head();
-        log.summary.add(batch, retentions.apply(batch.partition()), _ -> {});
+        log.summary.add(batch, _ -> {});
         return batch;
     }
 

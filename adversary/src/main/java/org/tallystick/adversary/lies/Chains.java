@@ -7,6 +7,7 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -57,7 +58,8 @@ final class Chains {
                 head.hash());
         return new Checkpoint(
                 here,
-                new Snapshot(beyond, here.totalBytes(), here.historyRoot(), here.publishers(), here.sequencesRoot()));
+                new Snapshot(beyond, here.totalBytes(), here.historyRoot(), here.publishers(), here.sequencesRoot()),
+                Retention.DEFAULT);
     }
 
     /** A slice with other records and the hashes to match. Its publisher's signature no longer fits. */

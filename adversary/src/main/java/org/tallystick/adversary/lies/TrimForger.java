@@ -13,6 +13,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.SliceHeader;
@@ -40,9 +41,10 @@ final class TrimForger {
         Snapshot state = snapshot(head, List.of());
         if (ThreadLocalRandom.current().nextInt(4) == 0) {
             // A true header with its true certificate, which holds no such checkpoint.
-            return new CertifiedCheckpoint(new Checkpoint(state, state), CertifiedHeader.of(truth, 0));
+            return new CertifiedCheckpoint(
+                    new Checkpoint(state, state, Retention.DEFAULT), CertifiedHeader.of(truth, 0));
         }
-        return certify(new Checkpoint(state, state), truth.certificate());
+        return certify(new Checkpoint(state, state, Retention.DEFAULT), truth.certificate());
     }
 
     /** A true checkpoint with its trim point moved on. */
@@ -59,7 +61,9 @@ final class TrimForger {
         var head = new ChainHead(slice.partition(), 1, slice.nextSequence(), 0, 0, slice.recordsRoot());
         Snapshot state = snapshot(head, List.of(entry));
         return new SequenceProof(
-                entry, new SequenceTree(List.of(entry)).prove(entry), certify(new Checkpoint(state, state), null));
+                entry,
+                new SequenceTree(List.of(entry)).prove(entry),
+                certify(new Checkpoint(state, state, Retention.DEFAULT), null));
     }
 
     SequenceProof forge(SequenceProof truth) {
@@ -70,7 +74,7 @@ final class TrimForger {
     LogStart inventStartBefore(Batch next) {
         ChainHead head = Chains.before(next);
         Snapshot state = snapshot(head, List.of());
-        return new LogStart(certify(new Checkpoint(state, state), null), history(head), List.of());
+        return new LogStart(certify(new Checkpoint(state, state, Retention.DEFAULT), null), history(head), List.of());
     }
 
     /** A true trim point with a publisher forgotten or set back, or with a false proof. */

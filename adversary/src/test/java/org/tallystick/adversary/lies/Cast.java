@@ -23,6 +23,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
@@ -120,7 +121,8 @@ final class Cast {
                 .toList();
         var state = new Snapshot(
                 first.head(), first.sizeBytes(), history.root(), entries.size(), new SequenceTree(entries).root());
-        Batch checkpoint = Batch.checkpointAfter(first.head(), 0, 0, 2_000, 0, new Checkpoint(state, state));
+        Batch checkpoint =
+                Batch.checkpointAfter(first.head(), 0, 0, 2_000, 0, new Checkpoint(state, state, Retention.DEFAULT));
         return new LogStart(CertifiedCheckpoint.of(certified(List.of(checkpoint)), 0), history, entries);
     }
 

@@ -125,6 +125,10 @@ public final class ClientEngine {
         return topics.addGroup(charter);
     }
 
+    public Motions motions() {
+        return new Motions(context, topics);
+    }
+
     public CompletableFuture<TopicList> listTopics() {
         return topics.list();
     }

@@ -37,6 +37,8 @@ final class Cursor {
     /** Whether it has been replaced or dropped. */
     boolean isRetired;
 
+    boolean isForbidden;
+
     /** The subscription that the member's deliveries must belong to, once it has confirmed it. */
     long subscriptionId;
 

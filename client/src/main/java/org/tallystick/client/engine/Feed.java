@@ -199,6 +199,9 @@ final class Feed implements Traffic {
                                     + " accepted. Read from another member."));
             return;
         }
+        if (problem == Problem.FORBIDDEN) {
+            subscriber.stopIfForbidden(cursor);
+        }
         if (problem == Problem.DAMAGED || ++cursor.refusals > REFUSALS_TOLERATED) {
             route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + cursor.name + ": " + problem);
         }

@@ -11,6 +11,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GroupTree;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
@@ -74,6 +75,9 @@ final class GovernanceReader implements Traffic {
     private final Agenda.Alarm forget;
     private final Patience patience;
     private Catalog catalog;
+    /** The ranges that the catalog was made from, once somebody has asked for them. */
+    private @Nullable List<CertifiedRange> history;
+
     private boolean hasForgotten;
 
     /** Only while it is reading, as every message of the client would otherwise pass through here. */
@@ -113,12 +117,28 @@ final class GovernanceReader implements Traffic {
         advance.request();
     }
 
+    /** From now on the list that this returns is all of the log that has been read. It may have to be read again. */
+    List<CertifiedRange> keepHistory() {
+        if (history == null) {
+            history = new ArrayList<>();
+            hasForgotten = true;
+            catalog = new Catalog(context.roster);
+            subscribe(link);
+        }
+        return history;
+    }
+
     /** The log is known to reach this height. */
     void expect(long height) {
         provenHeight = Math.max(provenHeight, height);
     }
 
     private void advance() {
+        ClientException revoked = Denials.revocation(context, catalog);
+        if (revoked != null) {
+            waits.forEach(wait -> context.agenda.later(() -> wait.onFailure.accept(revoked)));
+            waits.clear();
+        }
         long height = catalog.head().height();
         boolean isCaughtUp = link != null && height >= Math.max(claimedHeight, provenHeight);
         waits.removeIf(wait -> settle(wait, isCaughtUp));
@@ -274,6 +294,9 @@ final class GovernanceReader implements Traffic {
                 && deliver.range().partition() == PARTITION) {
             context.verifier.verifyAfter(catalog.head(), deliver.range());
             deliver.range().batches().forEach(catalog::apply);
+            if (history != null) {
+                history.add(deliver.range());
+            }
             context.learn(catalog.roster());
             progressAtMicros = context.now();
             advance.request();

@@ -325,6 +325,14 @@ final class Lane extends Line.Item<Lane> {
         abandon(any -> error);
     }
 
+    /** Some of its slices may yet be logged. So if the right comes back, it goes on as a new process would. */
+    void onForbidden(ClientException error) {
+        outcomes.failAll(queue, error);
+        abandonAll(error);
+        session++;
+        ownsNumbers = false;
+    }
+
     /** Fails every slice that would extend the log. */
     private void abandon(Function<Flight, ClientException> error) {
         for (Flight flight; (flight = pipeline.poll()) != null; ) {

@@ -14,6 +14,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Limits;
@@ -41,6 +42,7 @@ final class Outbox implements Traffic {
 
     private final Context context;
     private final Route route;
+    private final Denials denials;
     private final Outcomes outcomes;
     private final Consumer<ClientException> onFatal;
     private final long session;
@@ -80,12 +82,14 @@ final class Outbox implements Traffic {
     Outbox(
             Context context,
             Route route,
+            Denials denials,
             PublisherId publisher,
             long session,
             Outcomes outcomes,
             Consumer<ClientException> onFatal) {
         this.context = context;
         this.route = route;
+        this.denials = denials;
         this.publisher = publisher;
         this.session = session;
         this.signingKey = context.identity.keys().signing();
@@ -275,6 +279,12 @@ final class Outbox implements Traffic {
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
             route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
             outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full");
+        }
+        if (reason == Refusal.FORBIDDEN) {
+            denials.check(flight.lane.partition, Right.PUBLISH, flight.lane, flight.lane::onForbidden);
+        } else if (reason == Refusal.THROTTLED && route.uses(from)) {
+            outcomes.blame(context.roster.memberName(from.member)
+                    + " says that this app or its member is over its agreed rate: see `tally limit list`");
         }
         if (flight.lane.couldBeRefused(flight, reason)) {
             if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason)) {

@@ -154,7 +154,7 @@ public final class PublisherEngine {
     private Outbox outbox(int group) {
         Outbox outbox = outboxesByGroup.get(group);
         if (outbox == null) {
-            outbox = new Outbox(context, routes.main(group), id, session, outcomes, this::stop);
+            outbox = new Outbox(context, routes.main(group), topics.denials, id, session, outcomes, this::stop);
             outboxesByGroup.put(group, outbox);
         }
         return outbox;

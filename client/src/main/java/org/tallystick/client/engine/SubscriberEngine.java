@@ -22,8 +22,11 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.ToClient;
 
 /** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
 public final class SubscriberEngine {
@@ -164,8 +167,15 @@ public final class SubscriberEngine {
         var end = new ProvenHead(context, cursor.partition);
         var checkpoint = new ProvenCheckpoint(context, cursor.partition, null);
         boolean isEnd = cursor.resumeAt == Start.Landmark.END;
-        Survey.run(context, cursor.feed.route, isEnd ? end : checkpoint, answers -> {
-            if (cursor.isRetired) {
+        Survey.Inquiry inquiry = isEnd ? end : checkpoint;
+        Survey.Judge judge = (member, answer) -> {
+            if (answer instanceof ToClient.Failed failed && failed.problem() == Problem.FORBIDDEN) {
+                stopIfForbidden(cursor);
+            }
+            return inquiry.accept(member, answer);
+        };
+        Survey.run(context, cursor.feed.route, inquiry::question, judge, context.quorum(), answers -> {
+            if (cursor.isRetired || cursor.isForbidden) {
                 fixed.complete(null);
             } else if (answers > 0) {
                 cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head());
@@ -258,6 +268,15 @@ public final class SubscriberEngine {
     }
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
+    void stopIfForbidden(Cursor cursor) {
+        topics.denials.check(cursor.partition, Right.READ, cursor, error -> {
+            if (!cursor.isRetired && !cursor.isForbidden) {
+                cursor.isForbidden = true;
+                stop(cursor, error);
+            }
+        });
+    }
+
     void stop(Cursor cursor, ClientException error) {
         cursor.feed.remove(cursor);
         backlog.add(new Item(cursor, null, null, error));

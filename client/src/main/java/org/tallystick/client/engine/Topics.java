@@ -2,6 +2,7 @@ package org.tallystick.client.engine;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -15,9 +16,11 @@ import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicFounding;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 
@@ -29,9 +32,11 @@ final class Topics {
     /** How long the group first asked has to itself. */
     private static final long HEAD_START_MICROS = 3 * Agenda.SECONDS;
 
+    final Denials denials;
+
     private final Context context;
     private final Routes routes;
-    private final GovernanceReader governance;
+    final GovernanceReader governance;
     private final Map<String, Topic> used = new HashMap<>(2);
     private @Nullable PublisherEngine commands;
     private @Nullable GovernanceReader follower;
@@ -40,6 +45,7 @@ final class Topics {
         this.context = context;
         this.routes = routes;
         this.governance = new GovernanceReader(context, routes.main(GroupTree.ROOT));
+        this.denials = new Denials(context, governance);
     }
 
     @Nullable
@@ -112,7 +118,7 @@ final class Topics {
                         Assurance.QUORUM,
                         deadlineMicros,
                         (catalog, isConfirmed) ->
-                                catalog.topic(name).ifPresentOrElse(this::succeed, () -> fail(missing(name))),
+                                catalog.topic(name).ifPresentOrElse(this::succeed, () -> fail(missing(name, catalog))),
                         this::fail);
             }
         }
@@ -157,7 +163,11 @@ final class Topics {
         return topic;
     }
 
-    private ClientException missing(String name) {
+    private ClientException missing(String name, Catalog catalog) {
+        Topic deleted = catalog.everCreated(name).orElse(null);
+        if (deleted != null) {
+            return new ClientException(Failure.NO_SUCH_TOPIC, Denials.deleted(deleted));
+        }
         String who = context.options.homeOnly() ? context.roster.memberName(context.home) : "a quorum of members";
         return new ClientException(
                 Failure.NO_SUCH_TOPIC,
@@ -185,16 +195,43 @@ final class Topics {
     /** Looks first, because a pointless command would stay in the log for every client to replay. */
     CompletableFuture<TopicCreation> create(CreateTopic command) {
         var result = new CompletableFuture<TopicCreation>();
-        governance.await(
-                catalog -> catalog.topic(command.name()).isPresent(),
-                Assurance.ONE_MEMBER,
-                context.requestDeadline(),
-                (catalog, isConfirmed) -> catalog.topic(command.name())
-                        .ifPresentOrElse(
-                                topic -> result.complete(new TopicCreation(use(topic), true)),
-                                () -> publish(command, result)),
-                result::completeExceptionally);
+        create(command, Assurance.ONE_MEMBER, result);
         return result;
+    }
+
+    private void create(CreateTopic command, Assurance assurance, CompletableFuture<TopicCreation> result) {
+        governance.await(
+                catalog -> false,
+                assurance,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> {
+                    Topic topic = catalog.topic(command.name()).orElse(null);
+                    if (topic != null) {
+                        result.complete(new TopicCreation(use(topic), true));
+                    } else if (objectionTo(command, catalog) == null) {
+                        publish(command, result);
+                    } else if (assurance == Assurance.QUORUM) {
+                        result.completeExceptionally(notCreated(command, catalog));
+                    } else {
+                        // That one member may be hiding the decision that allows it.
+                        create(command, Assurance.QUORUM, result);
+                    }
+                },
+                result::completeExceptionally);
+    }
+
+    private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
+        return TopicFounding.byApp(command, context.identity.credential().app(), catalog)
+                .objection();
+    }
+
+    private ClientException notCreated(CreateTopic command, Catalog catalog) {
+        return new ClientException(
+                Failure.TOPIC_NOT_CREATED,
+                "Topic '" + command.name() + "' was not created, and nothing has changed: "
+                        + Objects.requireNonNullElse(
+                                objectionTo(command, catalog), "the rules were being changed just then. Try again")
+                        + ".");
     }
 
     CompletableFuture<Roster> addGroup(Charter charter) {
@@ -240,7 +277,17 @@ final class Topics {
     }
 
     /** Logs a command, and then shows the catalog once it has reached the command's height. */
-    private void submit(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+    void submit(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+        // A slice holds each record with its length.
+        int maxBytes = Catalog.averageBytesFor(context.identity.credential().app()) - Integer.BYTES;
+        if (!(command instanceof AddGroup) && command.encode().length > maxBytes) {
+            result.completeExceptionally(new ClientException(
+                    Failure.TOO_LARGE,
+                    "Nothing was sent: this app may log governance commands of " + maxBytes
+                            + " bytes. A member's own commands, such as `tally proposal`, may have "
+                            + Courier.MAX_COMMAND_BYTES + "."));
+            return;
+        }
         if (commands == null) {
             // An instance of its own, so that two processes of one app can create topics without fencing each other.
             PublisherOptions options = PublisherOptions.DEFAULT
@@ -268,10 +315,7 @@ final class Topics {
         submit(command, result, (catalog, height) -> {
             Topic topic = catalog.topic(command.name()).orElse(null);
             if (topic == null) {
-                result.completeExceptionally(new ClientException(
-                        Failure.TOPIC_LIMIT,
-                        "Topic '" + command.name() + "' was not created: no group has room for "
-                                + command.partitionCount() + " more partitions. Ask for fewer."));
+                result.completeExceptionally(notCreated(command, catalog));
             } else {
                 boolean isOurs = topic.createdAtHeight() == height
                         && topic.partitionCount() == command.partitionCount()

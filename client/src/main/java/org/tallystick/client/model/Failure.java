@@ -4,8 +4,17 @@ package org.tallystick.client.model;
 public enum Failure {
     /** A quorum of members shows no such topic, or the topic has no such partition. */
     NO_SUCH_TOPIC,
-    /** The governance log took the request, but the exchange has no room for so many partitions. */
-    TOPIC_LIMIT,
+    /** The name is another member's or has been retired, the app may not create topics, or a limit is in the way. */
+    TOPIC_NOT_CREATED,
+    /** A proposal or a vote would have no effect, or has had none. */
+    NO_EFFECT,
+    /**
+     * The governance log shows that the app may not publish to the topic or read it, or that it has been deleted. Messages
+     * that were under way when the right was taken may still be logged.
+     */
+    FORBIDDEN,
+    /** The governance log shows that the credential has been revoked. The same goes for messages under way. */
+    REVOKED,
     /** The charter is not for the next group, or repeats a key. */
     GROUP_NOT_ADDED,
     /** Too few members answered in time. */

@@ -21,6 +21,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
@@ -133,7 +134,8 @@ final class CertifiedLog {
     /** Appends a checkpoint whose trim point is at this height. */
     CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
         int height = of(partition).size();
-        var checkpoint = new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight));
+        var checkpoint =
+                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
                 roster.group(0).quorum());

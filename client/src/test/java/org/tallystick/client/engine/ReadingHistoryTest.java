@@ -16,6 +16,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -114,7 +115,7 @@ class ReadingHistoryTest {
     void aMemberCannotPassOffKeptDataAsExpired() {
         CertifiedCheckpoint real = exchange.log.latestCheckpoint(FIRST_ID).orElseThrow();
         Snapshot here = real.checkpoint().here();
-        var forged = new CertifiedCheckpoint(new Checkpoint(here, here), real.batch());
+        var forged = new CertifiedCheckpoint(new Checkpoint(here, here, Retention.DEFAULT), real.batch());
 
         for (CertifiedCheckpoint excuse : List.of(real, forged)) {
             long[] subscription = {0};

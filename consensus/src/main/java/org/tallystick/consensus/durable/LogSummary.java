@@ -91,18 +91,18 @@ public final class LogSummary implements Encodable {
         return IntStream.range(0, marks.count()).anyMatch(mark -> marks.height(mark) == height);
     }
 
-    public void add(Batch batch, Retention retention) {
+    public void add(Batch batch) {
         history.append(batch.hash());
-        count(batch, retention);
+        count(batch);
     }
 
     /** Adds the next batch, and shows {@code completed} the subtrees of the history that it fills. */
-    public void add(Batch batch, Retention retention, Consumer<Accumulator.Subtree> completed) {
+    public void add(Batch batch, Consumer<Accumulator.Subtree> completed) {
         history.append(batch.hash(), completed);
-        count(batch, retention);
+        count(batch);
     }
 
-    private void count(Batch batch, Retention retention) {
+    private void count(Batch batch) {
         totalBytes += batch.sizeBytes();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
@@ -112,7 +112,7 @@ public final class LogSummary implements Encodable {
             return;
         }
         if (unsealedBytes > 0) {
-            if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), retention)) {
+            if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), checkpoint.retention())) {
                 marks.removeLast();
             }
             marks.add(time, checkpoint.here());
@@ -166,7 +166,7 @@ public final class LogSummary implements Encodable {
         Snapshot trimTo = expired == 0 ? marks.start() : marks.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();
-        return new Checkpoint(here, isAllGone ? here : trimTo);
+        return new Checkpoint(here, isAllGone ? here : trimTo, retention);
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. */

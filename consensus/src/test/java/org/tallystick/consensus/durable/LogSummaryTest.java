@@ -91,7 +91,7 @@ class LogSummaryTest {
                 var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(batches.getLast()), unchecked), 0);
                 LogSummary rebuilt = LogSummary.at(
                         new LogStart(trim, histories.get((int) last.start().height()), List.of()));
-                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch, retention, _ -> {}));
+                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch, _ -> {}));
                 assertThat(ByteReader.decode(rebuilt.encode(), LogSummary::read))
                         .isEqualTo(summary);
                 tried++;
@@ -131,7 +131,7 @@ class LogSummaryTest {
 
     private void add(Batch batch) {
         assertThat(batch.encode()).hasSize(batch.sizeBytes());
-        summary.add(batch, retention, _ -> {});
+        summary.add(batch, _ -> {});
         batches.add(batch);
         histories.add(summary.history());
         head = batch.head();

@@ -97,7 +97,7 @@ public final class Catalog {
      * The log is kept for ever, so a slice's records must be short. One of them may be long if every member has signed it.
      */
     public static boolean isTooLong(Slice slice, Roster roster) {
-        int average = Courier.is(slice.header().publisher().app()) ? Courier.MAX_COMMAND_BYTES : MAX_COMMAND_BYTES;
+        int average = averageBytesFor(slice.header().publisher().app());
         long excess = slice.records().sizeBytes() - (long) slice.records().count() * average;
         return excess > 0
                 && slice.records().toList().stream()
@@ -105,6 +105,11 @@ public final class Catalog {
                         .findFirst()
                         .filter(record -> isSignedCharter(record, roster))
                         .isEmpty();
+    }
+
+    /** How long the app's commands may be. */
+    public static int averageBytesFor(AppId app) {
+        return Courier.is(app) ? Courier.MAX_COMMAND_BYTES : MAX_COMMAND_BYTES;
     }
 
     private static boolean isSignedCharter(byte[] record, Roster roster) {

@@ -9,7 +9,7 @@ import org.tallystick.ledger.roster.AppId;
  */
 public final class Courier {
     public static final String NAME = "authority";
-    public static final int MAX_COMMANDS = 5_000;
+    public static final int MAX_COMMANDS = 2_800;
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 8 * Limits.KIB;
 

@@ -8,9 +8,11 @@ public final class TopicHistory {
             long sinceHeight, Topic topic, @Nullable Version earlier) {}
 
     private volatile Version newest;
+    private volatile boolean hasRestrictedPublishers;
 
     TopicHistory(Topic created) {
         newest = new Version(created.createdAtHeight(), created, null);
+        hasRestrictedPublishers = !created.access().publishers().isEveryone();
     }
 
     public Topic latest() {
@@ -26,7 +28,15 @@ public final class TopicHistory {
         return version.topic();
     }
 
+    /** False if everyone could publish at every height. */
+    public boolean hasRestrictedPublishers() {
+        return hasRestrictedPublishers;
+    }
+
     synchronized void add(long height, Topic changed) {
+        if (!changed.access().publishers().isEveryone()) {
+            hasRestrictedPublishers = true;
+        }
         newest = new Version(height, changed, newest.sinceHeight() == height ? newest.earlier() : newest);
     }
 }

@@ -11,9 +11,10 @@ import org.tallystick.ledger.crypto.Sha256;
  *
  * @param here the log up to the batch before this one
  * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
+ * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  */
-public record Checkpoint(Snapshot here, Snapshot start) implements Encodable {
-    public static final int BYTES = 2 * Snapshot.BYTES;
+public record Checkpoint(Snapshot here, Snapshot start, Retention retention) implements Encodable {
+    public static final int BYTES = 2 * Snapshot.BYTES + 2 * Long.BYTES;
 
     /** Stands in the batch's header where the root of its slices would. */
     public Digest hash() {
@@ -21,11 +22,11 @@ public record Checkpoint(Snapshot here, Snapshot start) implements Encodable {
     }
 
     public static Checkpoint read(ByteReader in) {
-        return new Checkpoint(Snapshot.read(in), Snapshot.read(in));
+        return new Checkpoint(Snapshot.read(in), Snapshot.read(in), Retention.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(here).put(start);
+        out.put(here).put(start).put(retention);
     }
 }

@@ -9,5 +9,7 @@ public enum Problem {
     /** The node's governance log does not give this partition to its group. */
     UNKNOWN_PARTITION,
     /** The node's copy fails its checks. Other members have their own. */
-    DAMAGED
+    DAMAGED,
+    /** The credential is revoked, or the app may not read the topic. The governance log proves which. */
+    FORBIDDEN
 }

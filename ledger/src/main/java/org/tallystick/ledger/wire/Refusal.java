@@ -14,5 +14,9 @@ public enum Refusal {
     /** The node's disk is nearly full. */
     DISK_FULL,
     /** The publisher's member has used up its share of the partition's publishers, or of the governance log. */
-    OVER_QUOTA
+    OVER_QUOTA,
+    /** The credential is revoked, or the app may not publish to the topic. The governance log proves which. */
+    FORBIDDEN,
+    /** The app, or its member's apps together, have used up their agreed rate. Send it again shortly. */
+    THROTTLED
 }

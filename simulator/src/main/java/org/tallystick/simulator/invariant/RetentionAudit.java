@@ -98,7 +98,10 @@ final class RetentionAudit {
             return;
         }
         Batch dropped = before.get(youngest);
-        Retention retention = catalog.retentionOf(checkpoint.partition());
+        Retention retention = catalog.historyOf(checkpoint.partition())
+                .map(history ->
+                        history.at(checkpoint.header().governanceHeight()).retention())
+                .orElse(Retention.FOREVER);
         long ageMillis = world.trueDateMillis() - chronicle.firstSeenMillis(dropped);
         long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
         Invariant.NOTHING_IS_DROPPED_EARLY.require(

@@ -9,6 +9,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.BundleId;
@@ -74,15 +75,17 @@ final class RetentionLies implements Tactics {
         long time = batch.header().timeMillis();
         Snapshot here = real.here();
         if (!real.start().equals(here) && liar.tells(Lie.EARLY_TRIM)) {
-            return Forger.checkpoint(batch, time, new Checkpoint(here, here));
+            return Forger.checkpoint(batch, time, new Checkpoint(here, here, real.retention()));
         }
         if (liar.tells(Lie.CHECKPOINT_FROM_THE_FUTURE)) {
             return Forger.checkpoint(
-                    batch, time + Forger.YEAR_MILLIS, new Checkpoint(here, trimAfterAYear(batch, real)));
+                    batch,
+                    time + Forger.YEAR_MILLIS,
+                    new Checkpoint(here, trimAfterAYear(batch, real), real.retention()));
         }
         if (liar.tells(Lie.CHECKPOINT_FORGETS_PUBLISHERS)) {
             var blank = new Snapshot(here.head(), here.totalBytes(), here.historyRoot(), 0, Accumulator.EMPTY_ROOT);
-            return Forger.checkpoint(batch, time, new Checkpoint(blank, real.start()));
+            return Forger.checkpoint(batch, time, new Checkpoint(blank, real.start(), real.retention()));
         }
         return batch;
     }
@@ -133,7 +136,7 @@ final class RetentionLies implements Tactics {
     private CertifiedCheckpoint claimOfExpiry(CertifiedRange withheld) {
         Batch last = withheld.last();
         var end = new Snapshot(last.head(), 0, last.hash(), 0, Accumulator.EMPTY_ROOT);
-        var allGone = new Checkpoint(end, end);
+        var allGone = new Checkpoint(end, end, Retention.SHORTEST);
         for (CertifiedRange range : gang.chronicle.ranges(last.partition()).reversed()) {
             if (range.last().checkpoint() != null && gang.dice.nextBoolean()) {
                 CertifiedCheckpoint real =

@@ -11,7 +11,6 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -115,8 +114,8 @@ final class CertifiedLog {
         open.add(chain, certificate, record);
     }
 
-    void append(Batch batch, Retention retention, PublisherNumbers publishers) {
-        summary.add(batch, retention);
+    void append(Batch batch, PublisherNumbers publishers) {
+        summary.add(batch);
         head = batch.head();
         height++;
         List<Slice> slices = batch.slices();

@@ -135,11 +135,10 @@ final class JournalState {
 
     private void certify(PartitionState partition, Batch batch) {
         if (batch.checkpoint() == null) {
-            // Retention matters to checkpoints only, so it is not looked up.
-            partition.log.append(batch, Retention.FOREVER, publishers);
+            partition.log.append(batch, publishers);
         } else {
             Snapshot startBefore = partition.log.summary().start();
-            partition.log.append(batch, catalog.retentionOf(partition.id), publishers);
+            partition.log.append(batch, publishers);
             newestCheckpointMillis =
                     Math.max(newestCheckpointMillis, batch.header().timeMillis());
             noteTrim(startBefore, partition);

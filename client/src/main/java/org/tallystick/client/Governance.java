@@ -1,0 +1,90 @@
+package org.tallystick.client;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Reading;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.Vote;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * Proposals and votes, and the rules that come of them. Any app may read them. A member acts by signing with its authority
+ * key, which never leaves this process; the app that carries the signature gains nothing by it. Thread-safe.
+ */
+public final class Governance {
+    public static final Duration USUAL_VALIDITY = Duration.ofDays(14);
+
+    private final TallyClient client;
+    private final Driver driver;
+
+    Governance(TallyClient client, Driver driver) {
+        this.client = client;
+        this.driver = driver;
+    }
+
+    /** Works something out from the latest catalog. The function runs on the client's thread, and must not keep the catalog. */
+    public <T> CompletableFuture<Reading<T>> read(Function<Catalog, T> reader) {
+        return client.call(() -> driver.engine.motions().read(reader));
+    }
+
+    /** The whole log with its certificates, for {@link Audit}. The client keeps it in memory from then on. */
+    public CompletableFuture<Reading<List<CertifiedRange>>> history() {
+        return client.call(() -> driver.engine.motions().history());
+    }
+
+    public CompletableFuture<Decision> propose(SigningKey authority, String reason, Change... changes) {
+        return propose(authority, reason, USUAL_VALIDITY, List.of(changes));
+    }
+
+    /** Proposing counts as approving, so what is the member's own affair is enacted at once. */
+    public CompletableFuture<Decision> propose(
+            SigningKey authority, String reason, Duration validity, List<Change> changes) {
+        long nonce = new SecureRandom().nextLong();
+        long expiresAtMillis = System.currentTimeMillis() + validity.toMillis();
+        return read(Catalog::roster)
+                .thenCompose(roster -> submit(Propose.sign(
+                        roster.value().exchange(),
+                        authority,
+                        new Motion(memberOf(authority, roster.value()), nonce, expiresAtMillis, reason, changes))));
+    }
+
+    /** @param motion the {@link Motion#digest} of what the member has looked at */
+    public CompletableFuture<Decision> vote(SigningKey authority, Digest motion, boolean approves) {
+        return read(Catalog::roster)
+                .thenCompose(roster -> submit(Vote.sign(
+                        roster.value().exchange(), authority, motion, memberOf(authority, roster.value()), approves)));
+    }
+
+    /** For a proposal that was signed elsewhere. */
+    public CompletableFuture<Decision> submit(Propose signed) {
+        return client.call(() -> driver.engine.motions().propose(signed));
+    }
+
+    /** For a vote that was signed elsewhere. */
+    public CompletableFuture<Decision> submit(Vote signed) {
+        return client.call(() -> driver.engine.motions().vote(signed));
+    }
+
+    private static int memberOf(SigningKey authority, Roster roster) {
+        int member = roster.members().stream().map(Member::authority).toList().indexOf(authority.verifyingKey());
+        if (member < 0) {
+            throw new ClientException(
+                    Failure.NOT_AUTHENTIC,
+                    "That is not the present authority key of any member, so nothing was sent. Only a member can propose or vote; an app's key will not do.");
+        }
+        return member;
+    }
+}

@@ -1,0 +1,109 @@
+package org.tallystick.client.engine;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Prospect;
+import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
+
+/** "Not allowed" is an easy lie. So a member's refusal only makes the client look in the governance log, which has the proof. */
+final class Denials {
+    private record Question(int partition, Right right) {}
+
+    private final Context context;
+    private final GovernanceReader governance;
+    /** One look at the log serves all that were refused before it began. */
+    private Map<Question, Map<Object, Consumer<ClientException>>> waiting = new LinkedHashMap<>(0);
+
+    private boolean isLooking;
+
+    Denials(Context context, GovernanceReader governance) {
+        this.context = context;
+        this.governance = governance;
+    }
+
+    /** Calls back only if the log bears the refusal out, and once for each asker. */
+    void check(int partition, Right right, Object asker, Consumer<ClientException> ifDenied) {
+        waiting.computeIfAbsent(new Question(partition, right), any -> new LinkedHashMap<>())
+                .put(asker, ifDenied);
+        look();
+    }
+
+    private void look() {
+        if (isLooking || waiting.isEmpty() || context.isClosed) {
+            return;
+        }
+        isLooking = true;
+        var questions = waiting;
+        waiting = new LinkedHashMap<>(0);
+        governance.await(
+                catalog -> false,
+                GovernanceReader.Assurance.QUORUM,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> answer(questions, question -> denial(catalog, question)),
+                error -> answer(questions, question -> error.failure() == Failure.REVOKED ? error : null));
+    }
+
+    private void answer(
+            Map<Question, Map<Object, Consumer<ClientException>>> questions,
+            Function<Question, @Nullable ClientException> verdict) {
+        isLooking = false;
+        questions.forEach((question, askers) -> {
+            ClientException error = verdict.apply(question);
+            if (error != null) {
+                waiting.remove(question);
+                askers.values().forEach(asker -> asker.accept(error));
+            }
+        });
+        look();
+    }
+
+    private @Nullable ClientException denial(Catalog catalog, Question question) {
+        AppId app = context.identity.credential().app();
+        String member = catalog.roster().memberName(app.member());
+        Topic topic = catalog.topicOf(question.partition()).orElse(null);
+        Right right = question.right();
+        if (topic == null || topic.access().of(right).includes(member, app.name())) {
+            return null;
+        }
+        if (topic.isDeleted()) {
+            return new ClientException(Failure.FORBIDDEN, deleted(topic));
+        }
+        return new ClientException(
+                Failure.FORBIDDEN,
+                member + "/" + app.name() + " may not " + right.verb() + " the topic '" + topic.name() + "', whose "
+                        + right.holders() + " are " + topic.access().of(right) + ". "
+                        + Prospect.of(List.of(), catalog).whoCanGrant()
+                        + " can grant that. Any member can propose it with `tally topic access`.");
+    }
+
+    static String deleted(Topic topic) {
+        return "The members have deleted the topic '" + topic.name()
+                + "'. Its name cannot be used again. `tally proposal list` shows the decision.";
+    }
+
+    /** Null unless the catalog shows that this client's credential is revoked. */
+    static @Nullable ClientException revocation(Context context, Catalog catalog) {
+        AppId app = context.identity.credential().app();
+        if (catalog.revisedAtHeight() == 0) {
+            return null;
+        }
+        String member = catalog.roster().memberName(app.member());
+        long height = catalog.revocations().heightOf(member, app);
+        return height == Revocations.NEVER
+                ? null
+                : new ClientException(
+                        Failure.REVOKED,
+                        "The credential of " + member + "/" + app.name() + " was revoked at governance height " + height
+                                + ", so it can do nothing more. Only " + member + " can issue another.");
+    }
+}

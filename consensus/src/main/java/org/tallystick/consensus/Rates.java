@@ -1,0 +1,191 @@
+package org.tallystick.consensus;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Rules;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.AppId;
+
+/**
+ * Holds each member's apps, and each app, to their agreed bytes a second. Every replica sees all that its group logs, so
+ * each keeps the whole account by itself, whatever homes and credentials the traffic comes through.
+ *
+ * <p>A debt is measured in the time that it takes to pay off. Replicas' accounts differ a little, so each role acts at its
+ * own depth of debt: a home first, and only against a lying home the leader, and only against a lying leader the voters.
+ */
+final class Rates {
+    /** This much may be sent in a burst. */
+    private static final long HOME_MICROS = 1_000_000;
+    /** Below the leader's, so that nobody blames it for what it rightly drops. */
+    private static final long TIMER_MICROS = 2_000_000;
+
+    private static final long LEADER_MICROS = 3_000_000;
+    private static final long VOTER_MICROS = 6_000_000;
+    /** For so long after a debt has become deep, batches that an honest leader proposed before may still be on their way. */
+    private static final long VOTER_GRACE_MICROS = 3_000_000;
+
+    private static final int APPS_BEFORE_PRUNING = 1024;
+
+    /** Bytes that drain away at a rate. */
+    private static final class Debt {
+        private double bytes;
+        private long asOf = Context.NEVER;
+
+        long micros(long now, double bytesPerMicro) {
+            return Math.max(0, (long) (bytes / bytesPerMicro) - (now - asOf));
+        }
+
+        void add(long now, double bytesPerMicro, int more) {
+            bytes = Math.max(0, bytes - (now - asOf) * bytesPerMicro) + more;
+            asOf = now;
+        }
+    }
+
+    private final class Account {
+        private final Debt logged = new Debt();
+        /** What this node's own clients have handed in. It counts at once, so they cannot overshoot by all that is in flight. */
+        private final Debt taken = new Debt();
+
+        private double bytesPerMicro;
+        private long deepSince;
+
+        void setRate(long bytesPerSecond) {
+            // What has drained so far did so at the old rate.
+            logged.add(context.now, bytesPerMicro, 0);
+            taken.add(context.now, bytesPerMicro, 0);
+            bytesPerMicro = bytesPerSecond / 1e6;
+        }
+
+        long loggedMicros() {
+            return logged.micros(context.now, bytesPerMicro);
+        }
+
+        long worstMicros() {
+            return Math.max(loggedMicros(), taken.micros(context.now, bytesPerMicro));
+        }
+
+        boolean hasLongBeenDeep() {
+            return loggedMicros() > VOTER_MICROS && context.since(deepSince) > VOTER_GRACE_MICROS;
+        }
+
+        void onTaken(int bytes) {
+            taken.add(context.now, bytesPerMicro, bytes);
+        }
+
+        void onLogged(int bytes) {
+            deepSince = loggedMicros() > VOTER_MICROS ? deepSince : context.now;
+            logged.add(context.now, bytesPerMicro, bytes);
+        }
+    }
+
+    private final class Payer {
+        final Account account = new Account();
+        final Map<String, Account> apps = new HashMap<>();
+        String name = "";
+        /** False while no app's rate is below the member's, so that the member's account says it all. */
+        boolean hasAppRates;
+
+        int pruneAt = APPS_BEFORE_PRUNING;
+
+        Account of(AppId app) {
+
+            Account known = apps.get(app.name());
+            if (known == null) {
+                if (apps.size() >= pruneAt) {
+                    apps.values().removeIf(other -> other.worstMicros() == 0);
+                    pruneAt = 2 * apps.size() + APPS_BEFORE_PRUNING;
+                }
+                known = new Account();
+                known.setRate(catalog.rules().rateOf(name, app.name()));
+                apps.put(app.name(), known);
+            }
+            return known;
+        }
+    }
+
+    private final Context context;
+    private final Catalog catalog;
+    private final Payer[] payers;
+
+    Rates(Context context, Catalog catalog) {
+        this.context = context;
+        this.catalog = catalog;
+        payers = new Payer[context.seat.size()];
+        Arrays.setAll(payers, _ -> new Payer());
+        onGovernance();
+    }
+
+    void onGovernance() {
+        Rules rules = catalog.rules();
+        for (int member = 0; member < payers.length; member++) {
+            Payer payer = payers[member];
+            payer.name = catalog.roster().memberName(member);
+            long rate = rules.limit(Limit.MEMBER_RATE, payer.name);
+            payer.account.setRate(rate);
+            payer.hasAppRates = rules.limit(Limit.APP_RATE, payer.name) < rate
+                    || !rules.appRatesOf(payer.name).isEmpty();
+            payer.apps.forEach((app, account) -> account.setRate(rules.rateOf(payer.name, app)));
+        }
+    }
+
+    /** Whether to take a slice from a local client, or else from a peer. */
+    boolean admits(SliceHeader slice, boolean isLocal) {
+        return isLocal
+                ? !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS)
+                : !isTrueOfEither(slice, account -> account.loggedMicros() > LEADER_MICROS);
+    }
+
+    /** True if an honest leader may be dropping this publisher's slices. */
+    boolean excusesLeader(SliceHeader slice) {
+        return isTrueOfEither(slice, account -> account.loggedMicros() > TIMER_MICROS);
+    }
+
+    boolean admitsAll(Batch batch) {
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            if (isTrueOfEither(slices.get(i).header(), Account::hasLongBeenDeep)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void onTaken(Slice slice) {
+        charge(slice, Account::onTaken);
+    }
+
+    /** Only for live traffic. A replica that catches up would charge hours of it at once. */
+    void onLogged(Batch batch) {
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            charge(slices.get(i), Account::onLogged);
+        }
+    }
+
+    /** The governance log has limits of its own, and a member in debt must still be able to vote. */
+    private boolean isTrueOfEither(SliceHeader slice, Predicate<Account> test) {
+        AppId app = slice.publisher().app();
+        Payer payer = payers[app.member()];
+        return slice.partition() != Catalog.GOVERNANCE_PARTITION
+                && (test.test(payer.account) || (payer.hasAppRates && test.test(payer.of(app))));
+    }
+
+    private void charge(Slice slice, ObjIntConsumer<Account> charge) {
+        AppId app = slice.header().publisher().app();
+        Payer payer = payers[app.member()];
+        if (slice.header().partition() != Catalog.GOVERNANCE_PARTITION) {
+            charge.accept(payer.account, slice.sizeBytes());
+            if (payer.hasAppRates) {
+                charge.accept(payer.of(app), slice.sizeBytes());
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package org.tallystick.ledger.governance;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * Checks a whole governance log with nothing but the founding roster: the chain, the certificates, who logged each record,
+ * and every member's vote. It cannot show that the log has no more; for that, compare the head with other members.
+ */
+public record Audit(Catalog catalog, int records, List<Ignored> ignored) {
+    /** A record without effect. */
+    public record Ignored(long height, AppId loggedBy, String objection) {}
+
+    public static Audit of(Roster founding, List<CertifiedRange> history) throws InvalidProofException {
+        var catalog = new Catalog(founding);
+        var ignored = new ArrayList<Ignored>();
+        var signatures = new SignatureCache(64);
+        int records = 0;
+        for (CertifiedRange range : history) {
+            new Verifier(catalog.roster(), signatures).verifyAfter(catalog.head(), range);
+            for (Batch batch : range.batches()) {
+                for (Slice slice : batch.slices()) {
+                    byte[] message = slice.authorship().signedMessage(founding.exchange(), slice.header());
+                    InvalidProofException.check(
+                            slice.header()
+                                    .publisher()
+                                    .app()
+                                    .keys()
+                                    .signing()
+                                    .verifies(message, slice.authorship().signature()),
+                            "a record is not signed by the app that logged it");
+                }
+                records += batch.header().recordCount();
+                catalog.apply(batch, (app, objection) -> ignored.add(new Ignored(batch.height(), app, objection)));
+            }
+        }
+        return new Audit(catalog, records, List.copyOf(ignored));
+    }
+}
