@@ -7,6 +7,10 @@ package org.tallystick.consensus;
  */
 final class Pace {
     private static final long TIMES_LATENESS = 8;
+
+    /** A busy replica is this late with cores to spare, since timers fall due during its own turns. */
+    private static final long USUAL_LATENESS_MICROS = 500;
+
     private static final long MAX_STRETCH = 3;
     private static final long STEP_MICROS = 1_000;
 
@@ -36,7 +40,8 @@ final class Pace {
     void onTurnBegun(long now) {
         if (now >= dueAt) {
             latenessSum += Math.min(now - dueAt, MAX_SAMPLE_MICROS) - latenessSum / SAMPLES;
-            long stretch = TIMES_LATENESS * latenessSum / SAMPLES / STEP_MICROS * STEP_MICROS;
+            long excess = Math.max(0, latenessSum / SAMPLES - USUAL_LATENESS_MICROS);
+            long stretch = TIMES_LATENESS * excess / STEP_MICROS * STEP_MICROS;
             micros = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
         }
     }

@@ -10,10 +10,10 @@ class PaceTest {
 
     @Test
     void itLengthensWhileTurnsBeginLateAndThenRecovers() {
-        takeTurns(500, 100);
+        takeTurns(500, 500);
         assertThat(pace.micros()).isEqualTo(3_000);
 
-        takeTurns(500, 400);
+        takeTurns(500, 900);
         assertThat(pace.micros()).isEqualTo(6_000);
 
         takeTurns(500, 50_000);
