@@ -10,12 +10,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 
-/** Finds the broker's jars, which Maven downloads once and keeps in its local repository. */
+/** Finds the broker's jars, which Maven downloads once and keeps, unless they have been copied to this machine. */
 final class BrokerJars {
     private BrokerJars() {}
 
     /** Kafka's own jars and {@link BrokerMain}: none of the runner's libraries, whose versions differ. */
     static String classpath(Path scratch) throws IOException, InterruptedException {
+        String copied = System.getenv("TALLY_KAFKA_JARS");
+        if (copied != null) {
+            return Path.of(copied, "*") + File.pathSeparator + locationOf(BrokerMain.class);
+        }
+
         Path pom = scratch.resolve("broker-jars.xml");
         Path classpath = scratch.resolve("broker-jars.txt").toAbsolutePath();
         try (InputStream in = Objects.requireNonNull(BrokerJars.class.getResourceAsStream("broker-jars.xml"))) {

@@ -14,8 +14,8 @@ import org.tallystick.node.local.FreePorts;
 
 /** Seven KRaft brokers, each with a replica of every partition. */
 public final class KafkaTarget implements Target {
-    private static final int FIXED_BROKER_PORT = 19092;
-    private static final int FIXED_CONTROLLER_PORT = 19192;
+    private static final int FIXED_BROKER_PORT = 9092;
+    private static final int FIXED_CONTROLLER_PORT = 9192;
 
     private final boolean syncs;
 
