@@ -1,23 +1,36 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
+import org.tallystick.transport.config.IssuedCredentials;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.PublicFiles;
 import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "credential", description = "Give apps access to the exchange.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+        name = "credential",
+        description = "Issue, list and revoke the credentials of your member's apps.",
+        synopsisSubcommandLabel = "COMMAND")
 final class CredentialCommand {
     private static final String ROSTER = "The exchange's roster.";
 
@@ -55,9 +68,13 @@ final class CredentialCommand {
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
         if (publicKey == null) {
-            ClientProfile.issue(roster, member, authority, app).write(file, rosterFile);
+            ClientProfile profile = ClientProfile.issue(roster, member, authority, app);
+            new IssuedCredentials(authorityFile)
+                    .add(roster, profile.credential().app());
+            profile.write(file, rosterFile);
         } else {
             var id = new AppId(member, app, PublicFiles.readApp(publicKey));
+            new IssuedCredentials(authorityFile).add(roster, id);
             PublicFiles.writeCredential(file, roster, Credential.issue(roster.exchange(), authority, id));
         }
         System.out.println("Issued a credential to " + roster.memberName(member) + "/" + app + " in " + file + ".");
@@ -83,5 +100,68 @@ final class CredentialCommand {
         new ClientProfile(roster, keys, credential, app.member()).write(file, rosterFile);
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
+    }
+
+    @Command(
+            description =
+                    "List the credentials issued beside this authority key, and all that your member has revoked.")
+    void list(@Mixin GovernanceOptions governance) {
+        var issued = new IssuedCredentials(governance.authorityFile());
+        governance
+                .read(catalog ->
+                        tableOf(issued, catalog, catalog.roster().memberName(governance.memberIn(catalog.roster()))))
+                .print();
+    }
+
+    private static Table tableOf(IssuedCredentials issued, Catalog catalog, String member) {
+        var table = new Table("APP", "STATE", "ISSUED", "KEY");
+        List<IssuedCredentials.Entry> entries = issued.of(catalog.roster().exchange(), member);
+        for (IssuedCredentials.Entry entry : entries) {
+            boolean isValid = catalog.revocations().heightOf(member, entry.app(), entry.key()) == Revocations.NEVER;
+            table.add(entry.app(), isValid ? "valid" : "revoked", entry.issuedAt(), entry.key());
+        }
+        catalog.decisions().all().stream()
+                .filter(decision -> decision.state() == Decision.State.ENACTED)
+                .flatMap(decision -> decision.motion().changes().stream())
+                .flatMap(change ->
+                        change instanceof Revoke revoke && revoke.member().equals(member)
+                                ? Stream.of(revoke)
+                                : Stream.empty())
+                .filter(revoke ->
+                        entries.stream().noneMatch(entry -> entry.key().equals(revoke.key())))
+                .distinct()
+                .forEach(revoke ->
+                        table.add(revoke.app(), "revoked", "-", revoke.key() == null ? "(any)" : revoke.key()));
+        return table;
+    }
+
+    @Command(
+            description =
+                    "Revoke an app's credentials for good. It holds within seconds, and needs no other member's approval.")
+    void revoke(
+            @Parameters(paramLabel = "APP") String app,
+            @Option(
+                            names = "--key",
+                            paramLabel = "HEX",
+                            description =
+                                    "Only the credential with this key, from `list`. The name then stays usable with other keys, and keeps its access. Default: the name, with any key.")
+                    @Nullable
+                    String key,
+            @Mixin Proposing proposing) {
+        if (key != null && !key.matches("[0-9a-fA-F]{64}")) {
+            throw new CommandException(
+                    "Nothing was revoked. A key is 64 hexadecimal digits, as in `tally credential list`.");
+        }
+        VerifyingKey chosen =
+                key == null ? null : new VerifyingKey(HexFormat.of().parseHex(key));
+        var issued = new IssuedCredentials(proposing.governance().authorityFile());
+        proposing.propose((catalog, member) -> {
+            if (issued.of(catalog.roster().exchange(), member).stream()
+                    .noneMatch(entry -> entry.app().equals(app) && (chosen == null || chosen.equals(entry.key())))) {
+                System.err.println("Warning: " + issued.file()
+                        + " records no such credential. If that is a slip, the one that you meant is still valid.");
+            }
+            return List.of(new Revoke(member, app, chosen));
+        });
     }
 }

@@ -38,14 +38,25 @@ final class ProfileOptions {
         return timeout;
     }
 
-    /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
+    boolean isGiven() {
+        return file != null && !file.toString().isEmpty();
+    }
+
     TallyClient connect() {
-        if (file == null || file.toString().isEmpty()) {
+        return connect(read());
+    }
+
+    ClientProfile read() {
+        if (file == null || !isGiven()) {
             throw new CommandException("""
                     No profile was given. Pass --profile FILE, or set TALLY_PROFILE.
                     To try Tallystick, run `./tally dev --dir DIR`, which writes DIR/client.profile.""");
         }
-        ClientProfile profile = ClientProfile.read(file);
+        return ClientProfile.read(file);
+    }
+
+    /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
+    TallyClient connect(ClientProfile profile) {
         Roster roster = profile.roster();
         ClientOptions options = ClientOptions.DEFAULT
                 .withHome(profile.home())

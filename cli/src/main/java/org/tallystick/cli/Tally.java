@@ -30,6 +30,9 @@ import picocli.CommandLine.ScopeType;
             RosterCommand.class,
             GroupCommand.class,
             CredentialCommand.class,
+            ProposeCommand.class,
+            ProposalCommand.class,
+            LimitCommand.class,
             NodeCommand.class
         },
         footer = {

@@ -4,58 +4,35 @@ import java.util.stream.Collectors;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-@Command(name = "topic", description = "Create and list topics.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+        name = "topic",
+        description = "Create and list topics. To change or delete one, see `propose`.",
+        synopsisSubcommandLabel = "COMMAND")
 final class TopicCommand {
     @Command(description = "Create a topic. It succeeds if the topic already exists just as asked.")
-    void create(
-            @Parameters(paramLabel = "NAME", description = "Letters, digits, '.', '_' and '-'.") String name,
-            @Option(names = "--partitions", paramLabel = "N", defaultValue = "1", description = "Default: 1.")
-                    int partitions,
-            @Option(
-                            names = "--retention",
-                            paramLabel = "AGE",
-                            defaultValue = "30d",
-                            converter = Units.Age.class,
-                            description = "How long messages are kept, such as 12h, or 'unlimited'. Default: 30d.")
-                    long millis,
-            @Option(
-                            names = "--retention-bytes",
-                            paramLabel = "SIZE",
-                            defaultValue = "unlimited",
-                            converter = Units.Size.class,
-                            description =
-                                    "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
-                    long bytes,
-            @Option(
-                            names = "--check-signatures",
-                            description =
-                                    "Every member checks every signature, so that no sender can disown a message. Slower.")
-                    boolean checksSignatures,
-            @Option(
-                            names = "--spread",
-                            paramLabel = "N",
-                            defaultValue = "1",
-                            description =
-                                    "Spread its partitions over up to N groups, if it is too busy for one. Default: 1.")
-                    int spread,
-            @Mixin ProfileOptions profile) {
-        var request = new CreateTopic(name, partitions, new Retention(millis, bytes), checksSignatures, spread);
+    void create(@Mixin NewTopic wanted, @Mixin ProfileOptions profile) {
+        CreateTopic request = wanted.command();
+        String name = request.name();
         try (TallyClient client = profile.connect()) {
             TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
             String shape = Text.count(topic.partitionCount(), "partition") + " and retention "
-                    + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "");
-            if (topic.partitionCount() != partitions
+                    + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "")
+                    + (topic.access().equals(Access.OPEN)
+                            ? ""
+                            : ", for the publishers " + topic.access().publishers() + " and the readers "
+                                    + topic.access().readers());
+            if (topic.partitionCount() != request.partitionCount()
                     || !topic.retention().equals(request.retention())
-                    || topic.checksSignatures() != checksSignatures) {
+                    || topic.checksSignatures() != request.checksSignatures()
+                    || !topic.access().equals(request.access())) {
                 throw new CommandException("The topic " + name + " already exists with " + shape
                         + ", and was left as it is. Use it, or choose another name.");
             }
@@ -79,7 +56,8 @@ final class TopicCommand {
     void list(@Mixin ProfileOptions profile) {
         try (TallyClient client = profile.connect()) {
             TopicList list = client.listTopics().join();
-            var table = new Table("TOPIC", "PARTITIONS", "RETENTION", "PARTITION IDS", "GROUP");
+            var table = new Table(
+                    "TOPIC", "PARTITIONS", "RETENTION", "PARTITION IDS", "GROUP", "OWNER", "PUBLISHERS", "READERS");
             for (Topic topic : list.topics()) {
                 String ids = topic.firstPartition() + "-" + topic.partitionId(topic.partitionCount() - 1);
                 table.add(
@@ -87,7 +65,10 @@ final class TopicCommand {
                         topic.partitionCount(),
                         describe(topic.retention()),
                         ids,
-                        topic.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
+                        topic.groups().stream().map(String::valueOf).collect(Collectors.joining(",")),
+                        topic.owner(),
+                        topic.access().publishers(),
+                        topic.access().readers());
             }
             table.print();
             if (list.possiblyStale()) {

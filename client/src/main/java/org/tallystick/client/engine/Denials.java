@@ -83,7 +83,7 @@ final class Denials {
                 member + "/" + app.name() + " may not " + right.verb() + " the topic '" + topic.name() + "', whose "
                         + right.holders() + " are " + topic.access().of(right) + ". "
                         + Prospect.of(List.of(), catalog).whoCanGrant()
-                        + " can grant that. Any member can propose it with `tally topic access`.");
+                        + " can grant that. Any member can propose it with `tally propose access`.");
     }
 
     static String deleted(Topic topic) {

@@ -14,6 +14,10 @@ import org.tallystick.ledger.roster.Roster;
 public record Vote(Digest motion, int member, boolean approves, Signature signature) implements Encodable {
     static final int TYPE = 4;
 
+    public static boolean isTypeOf(byte[] record) {
+        return record.length > 0 && record[0] == TYPE;
+    }
+
     public static Vote sign(Digest exchange, SigningKey authority, Digest motion, int member, boolean approves) {
         return new Vote(motion, member, approves, authority.sign(message(exchange, motion, member, approves)));
     }

@@ -12,7 +12,9 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.Keeping;
+import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.ConfigException;
+import org.tallystick.transport.config.IssuedCredentials;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.MemberFile;
@@ -111,7 +113,10 @@ public final class Founding {
                 writeConfig(exchange, member, group);
             }
         }
-        exchange.issue(0, "default").write(exchange.profileFile(), exchange.rosterFile());
+        ClientProfile profile = exchange.issue(0, "default");
+        new IssuedCredentials(exchange.authorityFile(0))
+                .add(roster, profile.credential().app());
+        profile.write(exchange.profileFile(), exchange.rosterFile());
         // Last, so that a folder with a roster is complete.
         new RosterFile(roster, signatures).write(exchange.rosterFile());
         return exchange;

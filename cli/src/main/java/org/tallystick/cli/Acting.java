@@ -1,0 +1,114 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Governance;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.Prospect;
+import org.tallystick.ledger.governance.Vote;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Signs for a member, and then either logs what it has signed or saves it for another machine to log. */
+final class Acting {
+    @Mixin
+    private GovernanceOptions governance = new GovernanceOptions();
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description = "Send nothing. Save what is signed, for `tally proposal submit`.")
+    private @Nullable Path out;
+
+    GovernanceOptions governance() {
+        return governance;
+    }
+
+    /** What a command asks for, given the catalog and the name of the acting member. */
+    interface Request {
+        List<Change> changes(Catalog catalog, String member);
+    }
+
+    void propose(String reason, long validMillis, Request request) {
+        SigningKey authority = governance.authority();
+        try (GovernanceSource source = governance.open()) {
+            Propose signed = source.read(catalog -> {
+                int member = governance.memberIn(catalog.roster());
+                List<Change> changes = request.changes(catalog, catalog.roster().memberName(member));
+                var motion = new Motion(
+                        member,
+                        new SecureRandom().nextLong(),
+                        System.currentTimeMillis() + validMillis,
+                        reason,
+                        changes);
+                Prospect prospect = Prospect.of(changes, catalog);
+                if (prospect.objection() != null) {
+                    throw new CommandException("Nothing was proposed, because " + prospect.objection() + ".");
+                }
+                if (out != null) {
+                    System.out.print(ProposalText.differences(prospect.differences()));
+                }
+                return Propose.sign(catalog.roster().exchange(), authority, motion);
+            });
+            deliver(signed, source, online -> online.submit(signed));
+        }
+    }
+
+    void vote(int number, boolean approves) {
+        SigningKey authority = governance.authority();
+        try (GovernanceSource source = governance.open()) {
+            Vote signed = source.read(catalog -> {
+                Decision decision = ProposalText.numbered(number, catalog);
+                if (out != null) {
+                    System.out.print(ProposalText.describe(decision, catalog));
+                }
+                return Vote.sign(
+                        catalog.roster().exchange(),
+                        authority,
+                        decision.motion().digest(),
+                        governance.memberIn(catalog.roster()),
+                        approves);
+            });
+            deliver(signed, source, online -> online.submit(signed));
+        }
+    }
+
+    private void deliver(
+            Encodable signed, GovernanceSource source, Function<Governance, CompletableFuture<Decision>> submit) {
+        if (out == null) {
+            report(submit.apply(source.online()).join(), source);
+            return;
+        }
+        try {
+            Files.write(out, signed.encode(), StandardOpenOption.CREATE_NEW);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        System.out.println(
+                "Signed, and saved in " + out + ". It counts once `tally proposal submit " + out + "` has logged it.");
+    }
+
+    static void report(Decision decision, GovernanceSource source) {
+        String text = source.read(catalog -> ProposalText.describe(
+                catalog.decisions().numbered(decision.number()).orElse(decision), catalog));
+        System.out.print(text);
+        if (decision.state() == Decision.State.FAILED || decision.state() == Decision.State.EXPIRED) {
+            throw new CommandException("Proposal " + decision.number() + " has " + ProposalText.label(decision.state())
+                    + ", and nothing has changed.");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.ClientProfile;
+import org.tallystick.transport.config.RosterFile;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How a command learns what the members have decided: from the exchange, or from a copy of its governance log. */
+final class GovernanceOptions {
+    @Option(
+            names = "--authority",
+            paramLabel = "FILE",
+            description = "Your member's authority key. `tally dev` writes DIR/MEMBER/authority.key.")
+    private @Nullable Path authorityFile;
+
+    @Option(names = "--roster", paramLabel = "FILE", description = "The exchange's roster. Default: the profile's.")
+    private @Nullable Path rosterFile;
+
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description =
+                    "Use no network, and read this copy of the governance log, from `tally proposal verify --out`.")
+    private @Nullable Path historyFile;
+
+    @Mixin
+    private ProfileOptions profile = new ProfileOptions();
+
+    private @Nullable SigningKey authority;
+
+    @Nullable
+    Path historyFile() {
+        return historyFile;
+    }
+
+    Path authorityFile() {
+        if (authorityFile == null) {
+            throw new CommandException(
+                    "Nothing was done. Only a member can do this, and no app's credential will stand in for it:"
+                            + " pass the member's key with --authority FILE.");
+        }
+        return authorityFile;
+    }
+
+    SigningKey authority() {
+        if (authority == null) {
+            authority = RosterCommand.readAuthority(authorityFile());
+        }
+        return authority;
+    }
+
+    /** The number of the member whose authority key was given. */
+    int memberIn(Roster roster) {
+        int member = roster.members().stream()
+                .map(Member::authority)
+                .toList()
+                .indexOf(authority().verifyingKey());
+        if (member < 0) {
+            throw new CommandException(authorityFile() + " is not the authority key of any member of the exchange "
+                    + roster.name() + ", so nothing was done.");
+        }
+        return member;
+    }
+
+    Roster roster() {
+        if (rosterFile == null && !profile.isGiven()) {
+            throw new CommandException(
+                    "Nothing says which exchange is meant. Pass --profile FILE, set TALLY_PROFILE, or pass --roster FILE"
+                            + " with --authority or --history.");
+        }
+        return rosterFile == null ? profile.read().roster() : RosterFile.readSigned(rosterFile);
+    }
+
+    /** A member connects as its own courier, so it needs no app and no app can be in its way. */
+    TallyClient connect() {
+        if (authorityFile == null) {
+            return profile.connect();
+        }
+        Roster roster = roster();
+        return profile.connect(ClientProfile.issue(roster, memberIn(roster), authority(), Courier.NAME));
+    }
+
+    /** Opens the log. Close it again. */
+    GovernanceSource open() {
+        return historyFile == null
+                ? new GovernanceSource.Online(connect())
+                : new GovernanceSource.Copy(
+                        HistoryFile.verify(historyFile, roster()).catalog());
+    }
+
+    <T> T read(Function<Catalog, T> reader) {
+        try (GovernanceSource source = open()) {
+            return source.read(reader);
+        }
+    }
+}

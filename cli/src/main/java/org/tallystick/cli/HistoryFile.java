@@ -1,0 +1,41 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Audit;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+
+/** A copy of the governance log with its certificates, for a machine without a network or a party without a credential. */
+final class HistoryFile {
+    private HistoryFile() {}
+
+    static void write(Path file, List<CertifiedRange> history) {
+        try {
+            Files.write(file, new ByteWriter().list(history).toArray());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Audit verify(Path file, Roster roster) {
+        try {
+            return Audit.of(
+                    roster,
+                    ByteReader.decode(
+                            Files.readAllBytes(file), in -> in.list(Integer.MAX_VALUE, CertifiedRange::read)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InvalidProofException | MalformedException e) {
+            throw new CommandException(file + " is NOT the governance log of the exchange " + roster.name() + ": "
+                    + e.getMessage() + ". Believe nothing in it. Export it again with `tally proposal verify --out`.");
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package org.tallystick.cli;
+
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Rules;
+import org.tallystick.ledger.roster.Member;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+        name = "limit",
+        description = "Show the agreed limits and quotas. To change one, see `propose`.",
+        synopsisSubcommandLabel = "COMMAND")
+final class LimitCommand {
+    @Command(description = "List each member's limits, and the rates that it has set for its apps.")
+    void list(@Mixin GovernanceOptions governance) {
+        governance.read(LimitCommand::tableOf).print();
+    }
+
+    private static Table tableOf(Catalog catalog) {
+        Rules rules = catalog.rules();
+        var table = new Table("FOR", "LIMIT", "VALUE");
+        for (Limit limit : Limit.values()) {
+            table.add("(all members)", limit.label(), limit.describe(rules.limit(limit, "")));
+        }
+        for (Member each : catalog.roster().members()) {
+            String member = each.name();
+            for (Limit limit : Limit.values()) {
+                if (rules.limit(limit, member) != rules.limit(limit, "")) {
+                    table.add(member, limit.label(), limit.describe(rules.limit(limit, member)));
+                }
+            }
+            if (!rules.creatorsOf(member).equals(Audience.of(member))) {
+                table.add(member, "creators", rules.creatorsOf(member));
+            }
+            for (String app : new TreeSet<>(rules.appRatesOf(member).keySet())) {
+                table.add(
+                        member + "/" + app, Limit.APP_RATE.label(), Limit.APP_RATE.describe(rules.rateOf(member, app)));
+            }
+        }
+        return table;
+    }
+
+    static Limit named(String label) {
+        return Stream.of(Limit.values())
+                .filter(limit -> limit.label().equals(label))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("There is no limit '" + label + "'. The limits are "
+                        + Stream.of(Limit.values()).map(Limit::label).collect(Collectors.joining(", ")) + "."));
+    }
+
+    static long parse(Limit limit, String value) {
+        try {
+            if (limit.isRate()) {
+                return Units.BYTES.parse(value.replaceFirst("/s$", ""));
+            }
+            return limit == Limit.RETENTION ? Units.MILLIS.parse(value) : Long.parseLong(value);
+        } catch (TypeConversionException e) {
+            throw new CommandException("Nothing was proposed: " + e.getMessage() + ".");
+        } catch (NumberFormatException e) {
+            throw new CommandException("Nothing was proposed: '" + value + "' is not a whole number.");
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Governance;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Audit;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.Vote;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "proposal",
+        description = "Read and vote on what members have proposed.",
+        synopsisSubcommandLabel = "COMMAND")
+final class ProposalCommand {
+    private static final int IGNORED_RECORDS_SHOWN = 20;
+
+    @Command(description = "List the proposals, oldest first.")
+    void list(
+            @Option(names = "--open", description = "Only those that await votes.") boolean isOnlyOpen,
+            @Mixin GovernanceOptions governance) {
+        governance.read(catalog -> tableOf(catalog, isOnlyOpen)).print();
+    }
+
+    private static Table tableOf(Catalog catalog, boolean isOnlyOpen) {
+        var table = new Table("NUMBER", "STATE", "PROPOSER", "FOR", "AGAINST", "CHANGES");
+        for (Decision decision : catalog.decisions().all()) {
+            Decision.State state = ProposalText.stateOf(decision);
+            if (!isOnlyOpen || state == Decision.State.OPEN) {
+                long approvals = decision.voices().stream()
+                        .filter(voice -> voice.vote().approves())
+                        .count();
+                table.add(
+                        decision.number(),
+                        ProposalText.label(state),
+                        decision.proposer(),
+                        state == Decision.State.OPEN
+                                ? decision.side(true, catalog.roster()).size()
+                                : approvals,
+                        decision.voices().size() - approvals,
+                        Text.printable(decision.differences().stream()
+                                .map(difference -> (difference.after() == null
+                                                ? "delete "
+                                                : difference.before() == null ? "add " : "")
+                                        + difference.what())
+                                .collect(Collectors.joining("; "))));
+            }
+        }
+        return table;
+    }
+
+    @Command(description = "Show what a proposal changes, and who has voted.")
+    void show(@Parameters(paramLabel = "NUMBER") int number, @Mixin GovernanceOptions governance) {
+        String text =
+                governance.read(catalog -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog));
+        System.out.print(text);
+    }
+
+    @Command(description = "Approve a proposal for your member. It takes effect with the last approval that it needs.")
+    void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin Acting acting) {
+        acting.vote(number, true);
+    }
+
+    @Command(description = "Reject a proposal for good. This takes back your approval, or withdraws your own proposal.")
+    void reject(@Parameters(paramLabel = "NUMBER") int number, @Mixin Acting acting) {
+        acting.vote(number, false);
+    }
+
+    @Command(description = "Log a proposal or a vote that was signed elsewhere with --out. Any app can.")
+    void submit(@Parameters(paramLabel = "FILE") Path file, @Mixin GovernanceOptions governance) throws IOException {
+        byte[] signed = Files.readAllBytes(file);
+        Function<Governance, CompletableFuture<Decision>> submit;
+        try {
+            if (Vote.isTypeOf(signed)) {
+                Vote vote = ByteReader.decode(signed, Vote::read);
+                submit = online -> online.submit(vote);
+            } else {
+                Propose proposal = ByteReader.decode(signed, Propose::read);
+                submit = online -> online.submit(proposal);
+            }
+        } catch (MalformedException e) {
+            throw new CommandException(
+                    file + " holds no signed proposal or vote (" + e.getMessage() + "), so nothing was sent.");
+        }
+        try (GovernanceSource source = governance.open()) {
+            Acting.report(submit.apply(source.online()).join(), source);
+        }
+    }
+
+    @Command(description = "Check the whole history of decisions against the founding roster.")
+    void verify(
+            @Option(
+                            names = "--out",
+                            paramLabel = "FILE",
+                            description = "Save the history, so that anyone can check it with --history.")
+                    @Nullable
+                    Path out,
+            @Mixin GovernanceOptions governance)
+            throws InvalidProofException {
+        Path copy = governance.historyFile();
+        Audit audit;
+        if (copy != null) {
+            audit = HistoryFile.verify(copy, governance.roster());
+        } else {
+            try (GovernanceSource source = governance.open()) {
+                List<CertifiedRange> history =
+                        GovernanceSource.valueOf(source.online().history().join());
+                audit = Audit.of(governance.roster(), history);
+                if (out != null) {
+                    HistoryFile.write(out, history);
+                }
+            }
+        }
+        print(audit);
+    }
+
+    private static void print(Audit audit) {
+        Catalog catalog = audit.catalog();
+        tableOf(catalog, false).print();
+        System.out.println();
+        audit.ignored().stream()
+                .limit(IGNORED_RECORDS_SHOWN)
+                .forEach(record -> System.out.println("No effect, at height " + record.height() + ", from "
+                        + catalog.roster().memberName(record.loggedBy().member()) + "/"
+                        + record.loggedBy().name() + ": " + record.objection() + "."));
+        System.out.println("Verified " + Text.count(audit.records(), "record") + ", of which "
+                + audit.ignored().size() + " had no effect, with every certificate and vote.");
+        System.out.println("The history ends at height " + catalog.head().height() + " with the hash "
+                + catalog.head().hash() + ".");
+    }
+}

@@ -1,0 +1,94 @@
+package org.tallystick.cli;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Difference;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Prospect;
+
+/** Shows a proposal as a difference, and says where it stands. */
+final class ProposalText {
+    private ProposalText() {}
+
+    static Decision numbered(int number, Catalog catalog) {
+        return catalog.decisions()
+                .numbered(number)
+                .orElseThrow(() -> new CommandException(
+                        "There is no proposal " + number + ". `tally proposal list` shows them all."));
+    }
+
+    static Decision.State stateOf(Decision decision) {
+        return decision.stateAt(System.currentTimeMillis());
+    }
+
+    static String label(Decision.State state) {
+        return state.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** An open proposal is compared with how things stand now, and a closed one with how they stood. */
+    static String describe(Decision decision, Catalog catalog) {
+        Motion motion = decision.motion();
+        Decision.State state = stateOf(decision);
+        var text = new StringBuilder(
+                "Proposal " + decision.number() + " by " + decision.proposer() + ": " + label(state) + "\n");
+        text.append("Fingerprint: ").append(motion.digest()).append('\n');
+        if (!motion.reason().isEmpty()) {
+            text.append("Reason given: ")
+                    .append(Text.printable(motion.reason()))
+                    .append('\n');
+        }
+        Prospect prospect = state == Decision.State.OPEN ? Prospect.of(motion.changes(), catalog) : null;
+        text.append('\n')
+                .append(differences(prospect == null ? decision.differences() : prospect.differences()))
+                .append('\n');
+        for (Decision.Voice voice : decision.voices()) {
+            text.append(time(voice.timeMillis()))
+                    .append("  ")
+                    .append(voice.voter().name())
+                    .append(voice.vote().approves() ? " approved\n" : " rejected\n");
+        }
+        return text.append(prospect == null ? outcome(decision, state) : outlook(decision, prospect, catalog))
+                .append('\n')
+                .toString();
+    }
+
+    static String differences(List<Difference> differences) {
+        var text = new StringBuilder();
+        for (Difference difference : differences) {
+            text.append("  ").append(Text.printable(difference.what())).append('\n');
+            if (difference.before() != null) {
+                text.append("- ").append(Text.printable(difference.before())).append('\n');
+            }
+            text.append("+ ")
+                    .append(Text.printable(Objects.requireNonNullElse(difference.after(), "(deleted)")))
+                    .append('\n');
+        }
+        return text.toString();
+    }
+
+    private static String outlook(Decision decision, Prospect prospect, Catalog catalog) {
+        if (prospect.objection() != null) {
+            return "It can no longer be carried out, because " + prospect.objection() + ".";
+        }
+        return "Nothing has changed yet. It takes the approval of " + prospect.whoCanGrant() + ", and has "
+                + decision.side(true, catalog.roster()).size() + ".\nUntil "
+                + time(decision.motion().expiresAtMillis())
+                + ", a member can run: tally proposal approve " + decision.number() + " --authority FILE";
+    }
+
+    private static String outcome(Decision decision, Decision.State state) {
+        return switch (state) {
+            case ENACTED -> "It took effect at governance height " + decision.height() + ".";
+            case FAILED -> "It changed nothing, because " + decision.objection() + ".";
+            case OPEN, REJECTED, EXPIRED -> "It changed nothing.";
+        };
+    }
+
+    private static Instant time(long millis) {
+        return Instant.ofEpochSecond(millis / 1000);
+    }
+}

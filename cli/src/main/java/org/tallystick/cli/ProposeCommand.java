@@ -1,0 +1,140 @@
+package org.tallystick.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetAppRate;
+import org.tallystick.ledger.governance.SetCreators;
+import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.Retention;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "propose",
+        description =
+                "Propose a change for your member. Its own affairs take effect at once, and the rest when a quorum approves.",
+        synopsisSubcommandLabel = "COMMAND")
+final class ProposeCommand {
+    @Command(
+            name = "create-topic",
+            description = "Create a topic named MEMBER.NAME. A quorum can let it exceed the limits.")
+    void createTopic(@Mixin NewTopic wanted, @Mixin Proposing proposing) {
+        proposing.propose(wanted.command());
+    }
+
+    @Command(
+            name = "delete-topic",
+            description = "Destroy a topic's messages and retire its name for ever. It takes a quorum.")
+    void deleteTopic(@Parameters(paramLabel = "TOPIC") String topic, @Mixin Proposing proposing) {
+        proposing.propose(new DeleteTopic(topic));
+    }
+
+    @Command(
+            description =
+                    "Replace a topic's publishers or readers. A member can narrow them alone in its own namespace.")
+    void access(
+            @Parameters(paramLabel = "TOPIC") String topic,
+            @Option(
+                            names = "--publishers",
+                            paramLabel = "LIST",
+                            converter = Audiences.class,
+                            description = "The whole new list." + Audiences.HELP)
+                    @Nullable
+                    Audience publishers,
+            @Option(
+                            names = "--readers",
+                            paramLabel = "LIST",
+                            converter = Audiences.class,
+                            description = "The whole new list.")
+                    @Nullable
+                    Audience readers,
+            @Mixin Proposing proposing) {
+        var changes = new ArrayList<Change>();
+        if (publishers != null) {
+            changes.add(new SetAccess(topic, Right.PUBLISH, publishers));
+        }
+        if (readers != null) {
+            changes.add(new SetAccess(topic, Right.READ, readers));
+        }
+        if (changes.isEmpty()) {
+            throw new CommandException("Nothing was proposed. Pass --publishers, --readers or both.");
+        }
+        proposing.propose((_, _) -> changes);
+    }
+
+    @Command(description = "Change how much of a topic is kept. A member can lengthen that alone in its own namespace.")
+    void retention(
+            @Parameters(index = "0", paramLabel = "TOPIC") String topic,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "AGE",
+                            converter = Units.Age.class,
+                            description = "Such as 12h, or 'unlimited'.")
+                    long millis,
+            @Option(
+                            names = "--bytes",
+                            paramLabel = "SIZE",
+                            converter = Units.Size.class,
+                            description = "The limit by size, for each partition. Default: as it is.")
+                    @Nullable
+                    Long bytes,
+            @Mixin Proposing proposing) {
+        proposing.propose((catalog, _) -> {
+            long present =
+                    catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
+            return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
+        });
+    }
+
+    @Command(description = "Change an agreed limit. It takes a quorum.")
+    void limit(
+            @Parameters(index = "0", paramLabel = "LIMIT", description = "As in `tally limit list`.") String name,
+            @Parameters(index = "1", paramLabel = "VALUE", description = "A count, an age, or a rate such as 10MiB/s.")
+                    String value,
+            @Option(
+                            names = "--member",
+                            paramLabel = "NAME",
+                            defaultValue = "",
+                            description = "For this member only. Default: for all without a value of their own.")
+                    String member,
+            @Mixin Proposing proposing) {
+        Limit limit = LimitCommand.named(name);
+        proposing.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
+    }
+
+    @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")
+    void appRate(
+            @Parameters(index = "0", paramLabel = "APP") String app,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "RATE",
+                            description = "Such as 10MiB/s, or 'unlimited' for the agreed limit.")
+                    String rate,
+            @Mixin Proposing proposing) {
+        long bytesPerSecond = LimitCommand.parse(Limit.APP_RATE, rate);
+        proposing.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
+    }
+
+    @Command(description = "Say which of your own apps may create topics. It takes effect at once.")
+    void creators(
+            @Parameters(
+                            paramLabel = "LIST",
+                            converter = Audiences.class,
+                            description =
+                                    "Such as customs/ops,customs/ci. Your member's name is all its apps, and '' none.")
+                    Audience apps,
+            @Mixin Proposing proposing) {
+        proposing.propose((_, member) -> List.of(new SetCreators(member, apps)));
+    }
+}
