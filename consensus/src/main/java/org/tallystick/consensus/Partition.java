@@ -185,7 +185,11 @@ final class Partition {
 
     /** A replica prepares at most one batch for each view and height, and never goes back. */
     boolean mayPrepare(Leaf leaf) {
-        return mayVoteIn(leaf.view()) && leaf.outranks(preparedView, preparedHeight);
+        return mayPrepare(leaf.view(), leaf.height());
+    }
+
+    boolean mayPrepare(long leafView, long height) {
+        return mayVoteIn(leafView) && (leafView != preparedView ? leafView > preparedView : height > preparedHeight);
     }
 
     /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */

@@ -15,7 +15,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.proof.Leaf;
 
 /** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
 final class Proposer {
@@ -123,8 +122,9 @@ final class Proposer {
      * would make a short new lock, which would outrank a longer committed one.
      */
     private @Nullable Batch inherited(Partition partition) {
-        Batch last = partition.chain.lastBacked();
-        return last != null && partition.mayPrepare(Leaf.of(partition.view(), last)) ? last : null;
+        return partition.mayPrepare(partition.view(), partition.chain.tipHeight())
+                ? partition.chain.lastBacked()
+                : null;
     }
 
     private Proposal.@Nullable Entry nextEntry(Partition partition) {

@@ -79,7 +79,7 @@ public final class Connection {
         if (!hasRoom()) {
             return 0;
         }
-        Frame frame = loop.isCurrentThread() ? loop.sendQueue.encode(message) : Frame.of(message);
+        Frame frame = loop.isCurrentThread() ? loop.encodeForNow(message) : Frame.of(message);
         queue(frame);
         return frame.sizeBytes();
     }

@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
@@ -15,6 +16,7 @@ public final class Frame {
     final int from;
     final int length;
     private final boolean isBorrowed;
+    private @Nullable Frame copy;
 
     private Frame(byte[] array, int from, int length, boolean isBorrowed) {
         this.array = array;
@@ -43,9 +45,15 @@ public final class Frame {
         return new Frame(buffer.array(), from, buffer.size() - from, true);
     }
 
-    /** One that may be kept beyond the present turn of the loop. */
+    /** One that may be kept beyond the present turn of the loop. All the connections that need it share it. */
     Frame toKeep() {
-        return isBorrowed ? wrapping(Arrays.copyOfRange(array, from, from + length)) : this;
+        if (!isBorrowed) {
+            return this;
+        }
+        if (copy == null) {
+            copy = wrapping(Arrays.copyOfRange(array, from, from + length));
+        }
+        return copy;
     }
 
     /** With its length prefix. */

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.tallystick.ledger.codec.Encodable;
 
 /** One network thread. State touched only by its tasks and its connections' handlers needs no lock. */
 public final class Loop implements Executor {
@@ -29,6 +30,11 @@ public final class Loop implements Executor {
     /** Its place in {@link Transport#loops}. */
     public int index() {
         return index;
+    }
+
+    /** Only on the loop. Cheaper than {@link Frame#of}, but the frame must be sent at once, on connections of this loop. */
+    public Frame encodeForNow(Encodable message) {
+        return sendQueue.encode(message);
     }
 
     public boolean isCurrentThread() {

@@ -15,7 +15,10 @@ import org.tallystick.ledger.log.Limits;
 final class SendQueue {
     static final int NONE = -1;
 
-    private static final int MAX_KEPT_BYTES = 512 * Limits.KIB;
+    /** Beyond this in one turn, frames get memory of their own. */
+    private static final int FULL_BYTES = 512 * Limits.KIB;
+
+    private static final int MAX_KEPT_BYTES = 4 * Limits.MIB;
 
     private final Loop loop;
     private final Runnable flush = this::flush;
@@ -34,9 +37,12 @@ final class SendQueue {
         this.loop = loop;
     }
 
-    /** The frame is good until the next {@link #flush}, so {@link #add} it at once. */
+    /** The frame lies in a buffer that is used again, so {@link #add} it at once or not at all. */
     Frame encode(Encodable message) {
-        return encoded.size() < MAX_KEPT_BYTES / 2 ? Frame.borrowing(encoded, message) : Frame.of(message);
+        if (size == 0) {
+            encoded.clear();
+        }
+        return encoded.size() < FULL_BYTES ? Frame.borrowing(encoded, message) : Frame.of(message);
     }
 
     void add(FrameWriter writer, Frame frame) {
@@ -73,6 +79,8 @@ final class SendQueue {
             }
         }
         size = 0;
-        encoded = encoded.array().length > MAX_KEPT_BYTES ? new ByteWriter() : encoded.clear();
+        if (encoded.array().length > MAX_KEPT_BYTES) {
+            encoded = new ByteWriter();
+        }
     }
 }

@@ -1,9 +1,9 @@
 package org.tallystick.ledger.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.tallystick.ledger.codec.BigEndian;
 
 /** A secret that one app and one node share. Checking a tag made with it costs a hundredth of a signature check. */
 public final class TagKey {
@@ -27,14 +27,15 @@ public final class TagKey {
 
     /** Takes the same time wherever the tag is wrong. */
     public boolean verifies(Digest message, byte[] tags, int offset) {
-        var right = ByteBuffer.wrap(ENGINE.get().mac(key, message));
-        var given = ByteBuffer.wrap(tags);
-        return ((right.getLong(0) ^ given.getLong(offset)) | (right.getLong(8) ^ given.getLong(offset + 8))) == 0;
+        byte[] right = ENGINE.get().mac(key, message);
+        long first = BigEndian.getLong(right, 0) ^ BigEndian.getLong(tags, offset);
+        long second = BigEndian.getLong(right, Long.BYTES) ^ BigEndian.getLong(tags, offset + Long.BYTES);
+        return (first | second) == 0;
     }
 
     private static final class Engine {
         private final Mac mac;
-        private final ByteBuffer input = ByteBuffer.allocate(Digest.BYTES);
+        private final byte[] input = new byte[Digest.BYTES];
 
         Engine() {
             try {
@@ -45,16 +46,13 @@ public final class TagKey {
         }
 
         byte[] mac(SecretKeySpec key, Digest message) {
-            input.putLong(0, message.a())
-                    .putLong(8, message.b())
-                    .putLong(16, message.c())
-                    .putLong(24, message.d());
+            message.copyTo(input, 0);
             try {
                 mac.init(key);
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException(e);
             }
-            return mac.doFinal(input.array());
+            return mac.doFinal(input);
         }
     }
 }

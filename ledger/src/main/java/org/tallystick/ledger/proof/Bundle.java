@@ -2,7 +2,6 @@ package org.tallystick.ledger.proof;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
@@ -39,7 +38,7 @@ public final class Bundle {
     }
 
     public Leaf leaf(int index) {
-        return Leaf.read(new ByteReader(leaves, index * Leaf.BYTES, Leaf.BYTES));
+        return Leaf.at(leaves, index * Leaf.BYTES);
     }
 
     public MerklePath pathOf(int index) {

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.proof;
 
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -27,6 +28,15 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
 
     public boolean outranks(long otherView, long otherHeight) {
         return view != otherView ? view > otherView : height > otherHeight;
+    }
+
+    /** For bytes that {@link #write} has made. */
+    static Leaf at(byte[] bytes, int from) {
+        return new Leaf(
+                BigEndian.getInt(bytes, from),
+                BigEndian.getLong(bytes, from + 4),
+                BigEndian.getLong(bytes, from + 12),
+                Digest.at(bytes, from + 20));
     }
 
     public static Leaf read(ByteReader in) {

@@ -18,6 +18,8 @@ import org.tallystick.ledger.roster.Group;
  * are only copied, or compared with ones that were checked before. {@link #get} decodes one.
  */
 public final class Votes extends AbstractList<SignedVote> implements Encodable, RandomAccess {
+    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
     private final byte[] bytes;
 
     /** Where each vote starts, and then where the last one ends. */
@@ -33,7 +35,7 @@ public final class Votes extends AbstractList<SignedVote> implements Encodable, 
         if (votes instanceof Votes already) {
             return already;
         }
-        var out = new ByteWriter(256 * votes.size());
+        var out = SCRATCH.get().clear();
         int[] starts = new int[votes.size() + 1];
         for (int i = 0; i < votes.size(); i++) {
             starts[i + 1] = out.put(votes.get(i)).size();

@@ -108,7 +108,7 @@ public final class OutboundPeers implements PeerSender {
         route.unencoded.incrementAndGet();
         route.loop.execute(() -> {
             route.unencoded.decrementAndGet();
-            Frame frame = Frame.of(message);
+            Frame frame = route.loop.encodeForNow(message);
             long skipped = message.isPerishable() ? absent : 0;
             route.outlets.forEach((peer, outlet) -> {
                 if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
