@@ -253,6 +253,7 @@ public final class Replica {
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
         deferred.resume();
+        requests.takeUpWhatWaits();
         followUpChanges();
         if (context.now >= nextTickAt()) {
             tick();

@@ -22,6 +22,7 @@ final class Requests {
     private final Patience patience;
     private final Relays relays;
     private final Allowances allowances;
+    private final RelayGates gates;
 
     /** Relayed slices for partitions that this replica may be about to hear of. */
     private final ArrayDeque<Backlog.Request> early = new ArrayDeque<>();
@@ -33,6 +34,7 @@ final class Requests {
         this.partitions = partitions;
         this.patience = patience;
         this.relays = relays;
+        this.gates = new RelayGates(context);
         this.allowances = new Allowances(context.seat);
     }
 
@@ -87,6 +89,9 @@ final class Requests {
             refuse(request, Refusal.BUSY);
             return;
         }
+        if (!gates.tryTakeUp(request, partition.leader() == context.self(), isNext)) {
+            return;
+        }
         if (isLocal(request)) {
             partitions.rates.onTaken(request.submission().slice());
         }
@@ -95,7 +100,7 @@ final class Requests {
             backlog.restartTimer(context.now);
             partition.backlogs.put(header.publisher(), backlog);
         } else if (rival != null) {
-            allowances.release(rival);
+            release(rival);
         } else if (isNext) {
             backlog.restartTimer(context.now);
         }
@@ -157,7 +162,7 @@ final class Requests {
             for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
                 if (!request.isSigned()) {
                     backlog.byFirstSequence.remove(request.header().firstSequence());
-                    allowances.release(request);
+                    release(request);
                     refuse(request, Refusal.BUSY);
                 }
             }
@@ -176,7 +181,7 @@ final class Requests {
                 if (!partitions.rights.allowsNow(
                         partition, backlog.first().header().publisher().app())) {
                     for (Backlog.Request request : backlog.byFirstSequence.values()) {
-                        allowances.release(request);
+                        release(request);
                         refuse(request, Refusal.FORBIDDEN);
                     }
                     backlogs.remove();
@@ -206,7 +211,7 @@ final class Requests {
         var waiting = new ArrayList<Backlog.Request>();
         partition.backlogs.values().forEach(backlog -> waiting.addAll(backlog.byFirstSequence.values()));
         partition.backlogs.clear();
-        waiting.forEach(allowances::release);
+        waiting.forEach(this::release);
         waiting.forEach(this::add);
     }
 
@@ -218,7 +223,7 @@ final class Requests {
         while (!backlog.byFirstSequence.isEmpty()
                 && state.hasPassed(backlog.first().header())) {
             Backlog.Request request = backlog.byFirstSequence.pollFirstEntry().getValue();
-            allowances.release(request);
+            release(request);
             if (isLocal(request) && !request.submission().slice().digest().equals(logged.digest())) {
                 context.effects.passed(request.header());
             }
@@ -282,9 +287,19 @@ final class Requests {
     /** The caller removes the backlog from its partition. */
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
-            allowances.release(request);
+            release(request);
             refuse(request, partition.chain.isFullFor(request.header()) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
         }
+    }
+
+    /** Call once a turn, after its certificates. */
+    void takeUpWhatWaits() {
+        gates.resume(this::add);
+    }
+
+    private void release(Backlog.Request request) {
+        allowances.release(request);
+        gates.release(request);
     }
 
     private void refuse(Backlog.Request request, Refusal reason) {

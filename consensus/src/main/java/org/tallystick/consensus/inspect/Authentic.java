@@ -9,9 +9,15 @@ import org.tallystick.ledger.log.Submission;
 public final class Authentic implements Verdict {
     private final Publishers checker;
     private final Submission submission;
+    private final boolean isTagged;
     private boolean isSigned;
 
     Authentic(Publishers checker, Submission submission, boolean isSigned) {
+        this(checker, submission, !isSigned, isSigned);
+    }
+
+    Authentic(Publishers checker, Submission submission, boolean isTagged, boolean isSigned) {
+        this.isTagged = isTagged;
         this.checker = checker;
         this.submission = submission;
         this.isSigned = isSigned;
@@ -19,6 +25,11 @@ public final class Authentic implements Verdict {
 
     public Submission submission() {
         return submission;
+    }
+
+    /** For a relayed slice: whether this node's tag vouches for it, so that the others' tags may do so too. */
+    public boolean isTagged() {
+        return isTagged;
     }
 
     /** True if the signature was checked, so that every honest member will accept it. A tag convinces this node alone. */

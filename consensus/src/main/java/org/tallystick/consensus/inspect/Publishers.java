@@ -139,10 +139,11 @@ final class Publishers {
             }
             Slice slice = submission.slice();
             App app = appOf(slice, submission.admission());
-            if (!relay.isLate() && !suspects(app.issuer) && isVouchedByTag(app, slice, submission.admission())) {
+            boolean isTagged = isVouchedByTag(app, slice, submission.admission());
+            if (isTagged && !relay.isLate() && !suspects(app.issuer)) {
                 slices.add(new Authentic(this, submission, false));
             } else if (isSignedOrDoubt(app, slice, submission.admission(), result)) {
-                slices.add(new Authentic(this, submission, true));
+                slices.add(new Authentic(this, submission, isTagged, true));
             }
         }
         result.slices = slices;
