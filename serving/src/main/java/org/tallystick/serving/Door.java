@@ -30,6 +30,8 @@ final class Door {
     static final int GUEST_DIVISOR = 4;
 
     private static final long TICK_MICROS = 50_000;
+    /** Sooner than a client gives a silent member up. */
+    private static final int TICKS_PER_SIGN_OF_LIFE = 2;
     /**
      * In an overload each window gets a part of the capacity in proportion to its floor. So the floor is at least what
      * usually passes in this time, or a busy member's clients would do all the waiting.
@@ -58,6 +60,7 @@ final class Door {
 
     private long resizedAtMicros;
     private boolean isTickSet;
+    private int ticks;
 
     /** @param main null for the door of the node's own member, and otherwise that door */
     Door(Shard shard, int shardCount, @Nullable Door main) {
@@ -188,6 +191,10 @@ final class Door {
     private void onTick() {
         shard.readClock();
         admit();
+        if (++ticks % TICKS_PER_SIGN_OF_LIFE == 0) {
+            ordinaryQueue.forEach(Intake::showSignOfLife);
+            bulkQueue.forEach(Intake::showSignOfLife);
+        }
         isTickSet = false;
         setTick();
         shard.settle();

@@ -10,6 +10,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
 
 /** One connection's slices at the {@link Door}: those that wait, in order, and the tickets of those that have gone in. */
 final class Intake {
@@ -75,8 +76,11 @@ final class Intake {
         return true;
     }
 
-    boolean isPaused() {
-        return isPaused;
+    /** A connection that is not being read would get no answer to its pings, so it is answered unasked. */
+    void showSignOfLife() {
+        if (isPaused && session.isWritable()) {
+            session.send(new ToClient.Pong(0));
+        }
     }
 
     boolean hasWaitedSince(long micros) {

@@ -1,7 +1,6 @@
 package org.tallystick.serving;
 
 import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.wire.ToClient;
 
 /**
@@ -21,7 +20,6 @@ final class Reassurance {
     private final Door mainDoor;
     private final Waits waits;
     private final Collection<Session> sessions;
-    private final Reply pong = new Reply(new ToClient.Pong(0));
     private boolean isTickSet;
     private long nextNoticeMicros = Long.MIN_VALUE;
 
@@ -45,11 +43,9 @@ final class Reassurance {
         isTickSet = false;
         shard.readClock();
         boolean isBusy = false;
-        boolean hasWaiting = false;
         for (Door door : shard.doors) {
             door.admit();
             isBusy |= !door.isIdle();
-            hasWaiting |= door.waitingBytes > 0;
         }
         long waitMicros = mainDoor.longestWaitMicros();
         if (waitMicros > UNUSUAL_MICROS) {
@@ -59,8 +55,6 @@ final class Reassurance {
         if (notice != null) {
             nextNoticeMicros = shard.nowMicros + NOTICE_GAP_MICROS;
             tell(new Reply(notice));
-        } else if (hasWaiting) {
-            tell(null);
         }
         if (isBusy) {
             start();
@@ -68,17 +62,10 @@ final class Reassurance {
         shard.settle();
     }
 
-    /** A connection that is not being read would get no answer to its pings, so it is answered unasked. */
-    private void tell(@Nullable Reply notice) {
+    private void tell(Reply notice) {
         for (Session session : sessions) {
-            Intake intake = session.publishing.intake;
-            if (!session.isWritable()) {
-                continue;
-            }
-            if (notice != null && intake.hasWaitedSince(shard.nowMicros - LATELY_MICROS)) {
+            if (session.publishing.intake.hasWaitedSince(shard.nowMicros - LATELY_MICROS) && session.isWritable()) {
                 session.send(notice);
-            } else if (intake.isPaused()) {
-                session.send(pong);
             }
         }
     }

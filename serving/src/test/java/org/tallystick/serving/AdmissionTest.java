@@ -34,6 +34,7 @@ class AdmissionTest {
     private long distanceMicros = 5 * MILLIS;
     private long busyUntilMicros;
     private long longestQueueMicros;
+    private int slicesLetIn;
 
     @Test
     void aFloodGetsAllTheCapacityAndKeepsTheSharedQueueShort() {
@@ -99,6 +100,45 @@ class AdmissionTest {
         runFor(SECONDS / 2);
         assertThat(sender.unanswered()).isLessThan(8);
         assertThat(sender.client.refusals()).isEmpty();
+    }
+
+    @Test
+    void whenTheExchangeSlowsDownABusySenderWaitsNoLongerThanTheOthers() {
+        var busy = new Sender(node.bank, 16_000, 2 * MILLIS, HEALTHY);
+        List<Sender> modest = IntStream.range(0, 8)
+                .mapToObj(_ -> new Sender(node.customs, 16_000, 16 * MILLIS, HEALTHY))
+                .toList();
+        runFor(6 * SECONDS);
+        bytesPerMicro = 12;
+        runFor(4 * SECONDS);
+
+        // Served in order, all would be a second behind. With equal shares the busy one would be two.
+        assertThat(busy.unanswered() * busy.gapMicros).isLessThan(3L * SECONDS / 2);
+        assertThat(modest).allMatch(sender -> sender.unanswered() * sender.gapMicros < 3L * SECONDS / 2);
+    }
+
+    @Test
+    void aSenderThatGoesBeyondItsHabitIsAFlood() {
+        var quiet = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        var backFill = new Sender(node.bank, BULK_BYTES, 25 * MILLIS, HEALTHY);
+        runFor(4 * SECONDS);
+        backFill.gapMicros = MILLIS;
+        runFor(SECONDS);
+        longestQueueMicros = 0;
+        runFor(2 * SECONDS);
+
+        assertThat(longestQueueMicros).isLessThan(70 * MILLIS);
+        assertThat(quiet.unanswered()).isLessThan(8);
+    }
+
+    @Test
+    void aLongStallLetsInOnlyATrickle() {
+        IntStream.range(0, 40).forEach(_ -> new Sender(node.bank, 60_000, 500 * MILLIS, FROZEN));
+        runFor(SECONDS);
+        int letIn = slicesLetIn;
+        runFor(5 * SECONDS);
+
+        assertThat(slicesLetIn - letIn).isBetween(1, letIn / 2);
     }
 
     @Test
@@ -229,6 +269,7 @@ class AdmissionTest {
     }
 
     private void order(Submission slice) {
+        slicesLetIn++;
         if (slice.header().partition() != FROZEN) {
             busyUntilMicros = Math.max(busyUntilMicros, node.nowMicros) + slice.sizeBytes() / bytesPerMicro;
             longestQueueMicros = Math.max(longestQueueMicros, busyUntilMicros - node.nowMicros);
@@ -240,7 +281,7 @@ class AdmissionTest {
     private final class Sender {
         final FakeClient client;
         private final IntFunction<Submission> slices;
-        private final long gapMicros;
+        private long gapMicros;
         private long dueMicros = node.nowMicros;
         private int offered;
 
