@@ -17,7 +17,7 @@ final class Pace {
     /** A collector's pause says nothing about the load. */
     private static final long MAX_SAMPLE_MICROS = 4_000;
 
-    private static final int SAMPLES = 64;
+    private static final int SAMPLES = 128;
 
     private final long leastMicros;
     private long micros;
@@ -40,6 +40,9 @@ final class Pace {
     void onTurnBegun(long now) {
         if (now >= dueAt) {
             latenessSum += Math.min(now - dueAt, MAX_SAMPLE_MICROS) - latenessSum / SAMPLES;
+            // It goes no higher than has an effect, so that the pace is back soon after a burst of long turns.
+            long mostMicros = USUAL_LATENESS_MICROS + MAX_STRETCH * leastMicros / TIMES_LATENESS;
+            latenessSum = Math.min(latenessSum, SAMPLES * mostMicros);
             long excess = Math.max(0, latenessSum / SAMPLES - USUAL_LATENESS_MICROS);
             long stretch = TIMES_LATENESS * excess / STEP_MICROS * STEP_MICROS;
             micros = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
