@@ -3,6 +3,7 @@ package org.tallystick.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -79,6 +80,32 @@ class HousekeepingTest {
         }
 
         assertThat(machine.files("journal-")).hasSizeLessThanOrEqualTo(machine.options.usualSegments());
+    }
+
+    @Test
+    void aStrainedDiskGetsFewerCheckpointsOnlyIfTheyAreCostly() {
+        int ofOnePartition = checkpointsOnAStrainedDisk(1);
+
+        assertThat(ofOnePartition).isGreaterThanOrEqualTo(8);
+        assertThat(checkpointsOnAStrainedDisk(200)).isBetween(3, ofOnePartition / 2);
+    }
+
+    private static int checkpointsOnAStrainedDisk(int partitions) {
+        var own = new Machine(1);
+        var traffic = new Traffic();
+        own.options = new StoreOptions(512, 256 * Limits.KIB, 0, Limits.MIB);
+        own.disk.isStrained = true;
+        Store store = own.start();
+        var stateFiles = new HashSet<String>();
+        for (int i = 0; i < 1500; i++) {
+            store.appendAndSync(traffic.certified(List.of(traffic.batch(1 + i % partitions, 0, new byte[8000]))));
+            if (i % 50 == 0) {
+                store.diskSpace();
+            }
+            own.runBackground();
+            stateFiles.addAll(own.files("state-"));
+        }
+        return stateFiles.size();
     }
 
     @Test

@@ -62,7 +62,7 @@ public record Launch(String mainClass, String classpath, List<String> jvmOptions
         long heapMib = heapMib(nodesOnMachine);
         command.add("-Xmx" + heapMib + "m");
         if (heapMib < ROOMY_HEAP_MIB) {
-            command.addAll(List.of("-Xms256m", "-Xmn128m"));
+            command.addAll(List.of("-Xms256m", "-Xmn128m", "-XX:MinHeapFreeRatio=40"));
         }
         // Each would also size its compilers, collector and pools for all the cores.
         int cores = Runtime.getRuntime().availableProcessors();
