@@ -3,7 +3,6 @@ package org.tallystick.consensus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.Signed;
@@ -54,16 +53,16 @@ final class Ballots {
     }
 
     /** Asks lapse, so that complaints about separate hiccups never add up. */
-    int count(long notBefore, Predicate<Ask> test) {
+    int supporters(long view, long notBefore, boolean mustBlame) {
         int count = 0;
         for (Ask ask : asks) {
-            count += ask != null && ask.at() >= notBefore && test.test(ask) ? 1 : 0;
+            count += ask != null && ask.at() >= notBefore && ask.supports(view) && (ask.blames() || !mustBlame) ? 1 : 0;
         }
         return count;
     }
 
     boolean hasBlame(long view, long notBefore) {
-        return count(notBefore, ask -> ask.blames() && ask.view() > view) > 0;
+        return supporters(view + 1, notBefore, true) > 0;
     }
 
     List<Signed<Statement.Report>> reportsFor(long view) {

@@ -2,7 +2,9 @@ package org.tallystick.consensus;
 
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.tallystick.ledger.wire.Standing;
 
 /** Times the leaders of the partitions that have work. Only a certificate stops a timer. */
@@ -21,6 +23,9 @@ final class Deadlines {
     private final ViewChanges viewChanges;
     private final Escalations escalations;
     private final List<Partition> watched = new ArrayList<>();
+    /** Those whose leader is unfit, or must renew its view. They are looked at in the next tick, without all the others. */
+    private final Set<Partition> urgent = new LinkedHashSet<>();
+
     private long checkedAt = Context.NEVER;
     private boolean isCalm;
     private long unfitAtLastCheck;
@@ -48,7 +53,9 @@ final class Deadlines {
                 partition.watchIndex = watched.size();
                 watched.add(partition);
             }
-            isCalm &= (peers.unfit() >> partition.leader() & 1) == 0 && !partition.needsRenewal();
+            if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal()) {
+                urgent.add(partition);
+            }
         } else if (partition.watchIndex >= 0) {
             Partition last = watched.removeLast();
             if (last != partition) {
@@ -66,9 +73,16 @@ final class Deadlines {
     void tick() {
         isCalm &= peers.unfit() == unfitAtLastCheck;
         if (context.since(checkedAt)
-                < patience.micros() / (isCalm ? CHECKS_PER_PATIENCE_WHEN_CALM : CHECKS_PER_PATIENCE)) {
-            return;
+                >= patience.micros() / (isCalm ? CHECKS_PER_PATIENCE_WHEN_CALM : CHECKS_PER_PATIENCE)) {
+            checkAll();
+        } else if (peers.standing() == Standing.CURRENT) {
+            urgent.removeIf(partition -> partition.watchIndex < 0);
+            urgent.forEach(this::check);
         }
+        urgent.clear();
+    }
+
+    private void checkAll() {
         checkedAt = context.now;
         unfitAtLastCheck = peers.unfit();
         isCalm = true;
@@ -136,7 +150,7 @@ final class Deadlines {
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
     private void chase(Partition partition, Backlog backlog, long waited, long allowed) {
         int leader = partition.leader();
-        isCalm = false;
+        isCalm &= waited < allowed;
         escalations.onLate(leader);
         boolean isUnreachable = peers.isLostOnlyHere(leader);
         if (!isUnreachable && waited < 2 * allowed && (peers.isQuiet(leader) || !peers.isFit(leader))) {

@@ -150,8 +150,7 @@ final class ViewChanges {
         }
         long toJoin = highestWith(context.seat.maxFaulty() + 1, partition);
         if (toJoin > partition.view()) {
-            boolean blames = ballots.count(oldestLiveAsk(), ask -> ask.blames() && ask.supports(toJoin))
-                    > context.seat.maxFaulty();
+            boolean blames = ballots.supporters(toJoin, oldestLiveAsk(), true) > context.seat.maxFaulty();
             ask(partition, toJoin, blames || isComplaining(partition));
         }
     }
@@ -159,11 +158,12 @@ final class ViewChanges {
     private long highestWith(int supporters, Partition partition) {
         Ballots ballots = partition.ballots();
         long highest = partition.view();
+        // Nearly always all ask for the same view, and one count will do.
+        long counted = highest;
         for (Ballots.Ask candidate : ballots.asks) {
-            if (candidate != null
-                    && candidate.view() > highest
-                    && ballots.count(oldestLiveAsk(), ask -> ask.supports(candidate.view())) >= supporters) {
-                highest = candidate.view();
+            if (candidate != null && candidate.view() > highest && candidate.view() != counted) {
+                counted = candidate.view();
+                highest = ballots.supporters(counted, oldestLiveAsk(), false) >= supporters ? counted : highest;
             }
         }
         return highest;

@@ -109,6 +109,9 @@ final class ViewStarts {
      * the leader holds its proof and batches, so a liar cannot wedge the view with a lock that nobody can supply.
      */
     private void lead(Partition partition) {
+        if (partition.ballots().reports.size() < context.seat.quorum()) {
+            return;
+        }
         Lock lock = partition.lock();
         var covered = new ArrayList<Signed<Statement.Report>>();
         var higher = new ArrayList<Integer>();
