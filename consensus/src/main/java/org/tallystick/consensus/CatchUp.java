@@ -166,14 +166,14 @@ final class CatchUp {
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
         }
-        if (peers.standing() == Standing.CURRENT && context.isDiskBehind()) {
+        if (peers.standing() == Standing.CURRENT && (context.isDiskBehind() || context.pace.isAtLongest())) {
             ownUpIfOutrun();
         }
         fetch();
     }
 
     /**
-     * A node whose disk cannot keep up with the others' falls ever further behind, and its clients with it. So it counts as
+     * A node whose disk or processor cannot keep up with the others' falls ever further behind, and its clients with it. So it counts as
      * catching up again, which sends them elsewhere. Delay alone is not enough for that, because liars can cause some.
      */
     private void ownUpIfOutrun() {

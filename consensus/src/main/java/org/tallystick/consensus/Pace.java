@@ -19,10 +19,14 @@ final class Pace {
 
     private static final int SAMPLES = 128;
 
+    /** A burst, such as a failed member's view changes, is over before a longer pace could win back what it costs. */
+    private static final long MICROS_BETWEEN_RISES = 350_000;
+
     private final long leastMicros;
     private long micros;
     private long dueAt = Long.MAX_VALUE;
     private long latenessSum;
+    private long risenAt = Context.NEVER;
 
     Pace(long leastMicros) {
         this.leastMicros = leastMicros;
@@ -31,6 +35,11 @@ final class Pace {
 
     long micros() {
         return micros;
+    }
+
+    /** True if turns have been so late, and for so long, that it is as long as it gets. */
+    boolean isAtLongest() {
+        return micros >= MAX_STRETCH * leastMicros && leastMicros > 0;
     }
 
     void onTurnEnded(long nextDueAt) {
@@ -45,7 +54,13 @@ final class Pace {
             latenessSum = Math.min(latenessSum, SAMPLES * mostMicros);
             long excess = Math.max(0, latenessSum / SAMPLES - USUAL_LATENESS_MICROS);
             long stretch = TIMES_LATENESS * excess / STEP_MICROS * STEP_MICROS;
-            micros = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
+            long wanted = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
+            if (wanted < micros) {
+                micros = wanted;
+            } else if (wanted > micros && now - risenAt >= MICROS_BETWEEN_RISES) {
+                micros = Math.min(wanted, micros + STEP_MICROS);
+                risenAt = now;
+            }
         }
     }
 }

@@ -29,6 +29,12 @@ class PaceTest {
         assertThat(pace.micros()).isEqualTo(3_000);
     }
 
+    @Test
+    void aBurstOfHalfASecondLengthensItLittle() {
+        takeTurns(100, 4_000);
+        assertThat(pace.micros()).isEqualTo(5_000);
+    }
+
     private void takeTurns(int count, long lateMicros) {
         for (int i = 0; i < count; i++) {
             pace.onTurnEnded(now + 1_000);
