@@ -26,17 +26,23 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -99,6 +105,20 @@ final class MemoryGroup {
     void createPartitions(int count) {
         submit(0, 0, 0, List.of(Catalog.GOVERNANCE_PARTITION), new CreateTopic("topic", count).encode());
         runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 1));
+    }
+
+    /** With every member's approval. Call it only after {@link #createPartitions}. */
+    void enact(Change change) {
+        var motion = new Motion(0, now, Retention.UNLIMITED, "", List.of(change));
+        for (int member = 0; member < hosts.size(); member++) {
+            SigningKey authority = authorities.get(member);
+            Encodable record = member == 0
+                    ? Propose.sign(roster.exchange(), authority, motion)
+                    : Vote.sign(roster.exchange(), authority, motion.digest(), member, true);
+            long height = hosts.getFirst().height(0);
+            submit(0, 0, height, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
+            runUntil(() -> hosts.stream().allMatch(host -> host.height(0) > height));
+        }
     }
 
     /** One request, with the same record for each of the partitions. */

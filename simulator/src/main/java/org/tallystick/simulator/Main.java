@@ -32,6 +32,11 @@ public final class Main implements Callable<Integer> {
     private int groups = 1;
 
     @Option(
+            names = "--politics",
+            description = "Change rights and retention, and revoke credentials, during the faults.")
+    private boolean hasPolitics;
+
+    @Option(
             names = "--costs",
             description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
     private boolean showsCosts;
@@ -82,7 +87,7 @@ public final class Main implements Callable<Integer> {
 
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(seed, groups, traces ? System.out::println : null);
+            return Simulation.run(seed, groups, hasPolitics, traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

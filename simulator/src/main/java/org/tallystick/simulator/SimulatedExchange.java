@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
@@ -21,6 +22,8 @@ import org.tallystick.ledger.roster.Charter;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.Browser;
+import org.tallystick.simulator.app.GuestApp;
+import org.tallystick.simulator.app.Office;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
@@ -171,6 +174,15 @@ public final class SimulatedExchange {
 
     public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
         return enrolled(new PublisherApp(stage, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
+    }
+
+    public GuestApp guestAt(int home) {
+        return enrolled(new GuestApp(stage, newApp(home, "guest")));
+    }
+
+    /** Proposes the changes, gathers the approvals that they need, and calls back once they have taken effect. */
+    public void enact(int proposer, List<Change> changes, Runnable whenEnacted) {
+        Office.enact(stage, proposer, changes, whenEnacted);
     }
 
     public SubscriberApp subscriberAt(int home, Topic topic) {

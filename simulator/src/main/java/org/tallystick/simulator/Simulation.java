@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,8 +42,9 @@ public final class Simulation {
     private final List<SimulatedExchange> groups;
     private final Founders founders;
     private final Traffic traffic;
+    private final @Nullable Politics politics;
 
-    private Simulation(World world, int groupCount) {
+    private Simulation(World world, int groupCount, boolean hasPolitics) {
         this.world = world;
         dice = world.dice();
         exchange = new SimulatedExchange(
@@ -54,6 +56,7 @@ public final class Simulation {
         groups = exchange.groups();
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);
+        politics = hasPolitics ? new Politics(exchange) : null;
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
@@ -62,8 +65,13 @@ public final class Simulation {
 
     /** Each group has a storm of its own, and the same members lie in all. Some groups may be added meanwhile. */
     public static Outcome run(long seed, int groups, @Nullable Consumer<String> trace) {
+        return run(seed, groups, false, trace);
+    }
+
+    /** With {@link Politics}, rights and retention change during the storm. */
+    public static Outcome run(long seed, int groups, boolean hasPolitics, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world, groups);
+        var simulation = new Simulation(world, groups, hasPolitics);
         Violation violation = null;
         try {
             simulation.run();
@@ -92,6 +100,7 @@ public final class Simulation {
         recruitLiars();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(_ -> traffic.addTopic());
+        withPolitics(Politics::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
         }
@@ -104,8 +113,10 @@ public final class Simulation {
             groups.forEach(this::leaveABareQuorum);
         }
         exchange.runUntil(traffic::hasAllTopics);
+        withPolitics(members -> exchange.runUntil(members::isSettled));
         exchange.runUntilAppsAreDone();
         traffic.publishEverywhere();
+        withPolitics(Politics::publish);
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
@@ -127,13 +138,23 @@ public final class Simulation {
         }
     }
 
+    private void withPolitics(Consumer<Politics> step) {
+        if (politics != null) {
+            step.accept(politics);
+        }
+    }
+
     private Stream<Machine> honestMachines() {
         return groups.stream().flatMap(group -> group.honest().stream());
     }
 
     private void recruitLiars() {
         int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
-        List<Lie> lies = dice.someOf(List.of(Lie.values()), dice.oneOf(List.of(0.08, 0.2, 0.5)));
+        List<Lie> usual = Stream.of(Lie.values())
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE)
+                .toList();
+        var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
+        withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
         double eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
         double twinChance = dice.chance(0.25) ? 0.8 : 0;
         // The first topic's first partition is the busiest, and member 1 leads it.
@@ -164,6 +185,7 @@ public final class Simulation {
         world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), storm::isRaging, this::pickSides);
         separateTwins();
         traffic.flow(durationMicros, storm::isRaging);
+        withPolitics(members -> members.flow(durationMicros, storm::isRaging));
         storms.forEach(Storm::begin);
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);

@@ -20,6 +20,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.invariant.AppAudit;
 import org.tallystick.simulator.machine.Stage;
 import org.tallystick.simulator.world.Fault;
@@ -48,6 +49,10 @@ public final class PublisherApp implements App {
         this.options = options;
         this.keepsAnOutbox = keepsAnOutbox;
         process = new AppProcess(stage, identity, options);
+    }
+
+    public AppId id() {
+        return identity.credential().app();
     }
 
     public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {

@@ -48,6 +48,7 @@ public final class Auditor {
     private final LogAudit log;
     private final RetentionAudit retention;
     private final AppAudit apps;
+    private final RightsAudit rights;
     private final Map<Integer, VoteAudit> votes = new HashMap<>();
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
@@ -65,6 +66,7 @@ public final class Auditor {
         log = root == null ? new LogAudit(world, cast, chronicle, founders.roster()) : root.log;
         retention = root == null ? new RetentionAudit(world, founders, chronicle) : root.retention;
         apps = root == null ? new AppAudit(world, cast, chronicle) : root.apps;
+        rights = new RightsAudit(world, cast, chronicle, founders.roster());
         this.group = founders.group();
         founders.members().forEach(_ -> synced.add(new SyncedState(chronicle, RecoveredState.EMPTY)));
         highestCounterSent = new long[founders.size()];
@@ -77,6 +79,10 @@ public final class Auditor {
 
     public AppAudit apps() {
         return apps;
+    }
+
+    public RightsAudit rights() {
+        return rights;
     }
 
     public int groupOf(int partition) {
@@ -120,6 +126,7 @@ public final class Auditor {
     }
 
     private void noteGovernance(int member) {
+        rights.onGovernanceHeld(member, synced.get(member).partition(Catalog.GOVERNANCE_PARTITION).certifiedHeight);
         if (group != 0) {
             highestGovernanceSynced[member] = Math.max(
                     highestGovernanceSynced[member],
@@ -129,6 +136,7 @@ public final class Auditor {
 
     public void onDamaged(int member, RecoveredState left) {
         synced.set(member, new SyncedState(chronicle, left));
+        noteGovernance(member);
         votes.values().forEach(audit -> audit.onDamage(member));
         // What others owe may have rested on this member's word.
         heightsOwed.clear();
@@ -189,6 +197,7 @@ public final class Auditor {
         for (Batch fresh : log.onCertified(member, range)) {
             apps.onCertified(fresh);
             retention.onCertified(fresh);
+            rights.onCertified(fresh);
         }
     }
 

@@ -48,6 +48,10 @@ public enum Invariant {
     RECOVERY_KEEPS_WHAT_WAS_SYNCED,
     /** A batch's date is one that an honest clock agreed to, and its governance height exists. */
     NO_FALSE_DATE,
+    /** Each slice's publisher had the right, at the governance height that its batch names. */
+    ONLY_ALLOWED_PUBLISHERS,
+    /** Once enough honest members have long known that a right is gone, no new batch makes use of it. */
+    LOST_RIGHTS_STAY_LOST,
     /** A checkpoint's roots are those of the log that it describes. */
     CHECKPOINTS_ARE_TRUE,
     /** No checkpoint trims a record that its topic's retention still covers, and nobody skips one that is not trimmed. */

@@ -5,6 +5,7 @@ import java.util.List;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -94,7 +95,12 @@ final class RetentionAudit {
         while (youngest >= 0 && before.get(youngest).slices().isEmpty()) {
             youngest--;
         }
-        if (youngest < 0) {
+        // What an earlier checkpoint dropped was judged then, perhaps under a shorter retention.
+        long droppedBefore = chronicle
+                .trimPoint(checkpoint.partition(), before.size())
+                .map(ChainHead::height)
+                .orElse(0L);
+        if (youngest < droppedBefore) {
             return;
         }
         Batch dropped = before.get(youngest);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.simulator.invariant.RightsAudit;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.machine.Network;
 import org.tallystick.simulator.machine.Stage;
@@ -21,6 +22,7 @@ public final class Conspiracy {
     final Dice dice;
     final Founders founders;
     final Chronicle chronicle;
+    final RightsAudit rights;
     final Network network;
     final Forger forger;
 
@@ -36,6 +38,7 @@ public final class Conspiracy {
         founders = stage.founders();
         chronicle = stage.chronicle();
         network = stage.network();
+        rights = stage.auditor().rights();
         forger = new Forger(founders, chronicle, dice);
         rogueApp = new RogueApp(stage);
     }

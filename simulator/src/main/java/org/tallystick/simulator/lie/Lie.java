@@ -16,6 +16,8 @@ public enum Lie {
     FALSE_DATE,
     FALSE_GOVERNANCE_HEIGHT,
     OLD_GOVERNANCE_HEIGHT,
+    /** Adds a slice that its publisher may not publish, and names the oldest governance height that it can. */
+    FORBIDDEN_SLICE,
     FALSE_OFFSET,
     PROPOSAL_OUT_OF_TURN,
     CENSORSHIP,

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.message.Heartbeat;
@@ -12,10 +13,12 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.ledger.wire.ToNode;
@@ -75,6 +78,14 @@ final class ProposalLies implements Tactics {
         if (liar.tells(Lie.TWO_PROPOSALS_FOR_ONE_SLOT)) {
             Proposal other = backed(honest.entries().stream().map(this::rivalOf).toList());
             return new Stories(other, honest);
+        }
+        if (liar.wants(Lie.FORBIDDEN_SLICE)) {
+            List<Proposal.Entry> entries =
+                    honest.entries().stream().map(this::withForbiddenSlice).toList();
+            if (!entries.equals(honest.entries()) && liar.told(Lie.FORBIDDEN_SLICE)) {
+                Proposal proposal = backed(entries);
+                return new Stories(proposal, proposal);
+            }
         }
         for (Lie lie : gang.dice.shuffled(CORRUPTIONS)) {
             int index = gang.dice.nextInt(honest.entries().size());
@@ -145,6 +156,39 @@ final class ProposalLies implements Tactics {
                         entry.view(),
                         corrupt,
                         gang.chronicle.admissionOf(real.slices().getFirst()).orElse(null));
+    }
+
+    /** The slice is genuine and its publisher's next, so nothing but its rights can keep it out. */
+    private Proposal.Entry withForbiddenSlice(Proposal.Entry entry) {
+        Batch real = entry.batch();
+        List<Batch> log = gang.chronicle.log(real.partition());
+        Topic topic = gang.rights.topicOf(real.partition());
+        if (topic == null || real.slices().isEmpty() || real.height() != log.size() + 1) {
+            return entry;
+        }
+        long oldest =
+                log.isEmpty() ? topic.createdAtHeight() : log.getLast().header().governanceHeight();
+        return gang.chronicle.sentTo(real.partition()).reversed().stream()
+                .filter(slice -> gang.rights.forbidsNow(slice.header()) && isNext(slice.header(), log, real))
+                .findFirst()
+                .map(slice -> Batch.after(
+                        Forger.parentOf(real),
+                        gang.founders.group(),
+                        real.header().epoch(),
+                        real.header().timeMillis(),
+                        oldest,
+                        Stream.concat(real.slices().stream(), Stream.of(slice)).toList()))
+                .map(batch -> gang.forger.entry(entry.view(), batch, null))
+                .orElse(entry);
+    }
+
+    private static boolean isNext(SliceHeader slice, List<Batch> log, Batch last) {
+        return slice.firstSequence()
+                == Stream.concat(log.stream(), Stream.of(last))
+                        .flatMap(batch -> batch.slices().stream())
+                        .filter(logged -> logged.header().publisher().equals(slice.publisher()))
+                        .mapToLong(logged -> logged.header().count())
+                        .sum();
     }
 
     /** Aardvark's attack. The victims can never accept the batch, unless a later view inherits it. */

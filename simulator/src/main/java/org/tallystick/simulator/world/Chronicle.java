@@ -31,6 +31,7 @@ public final class Chronicle {
     private final Map<Digest, Batch> batches = new HashMap<>();
     private final Map<BundleId, Bundle> bundles = new HashMap<>();
     private final Map<Digest, Admission> admissions = new HashMap<>();
+    private final Map<Integer, List<Slice>> sent = new HashMap<>();
     private final Set<Digest> unsigned = new HashSet<>();
     private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
     private final Map<Integer, List<Batch>> logs = new HashMap<>();
@@ -57,7 +58,17 @@ public final class Chronicle {
 
     /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */
     public boolean add(Submission submission) {
-        return admissions.putIfAbsent(submission.slice().digest(), submission.admission()) == null;
+        boolean isNew = admissions.putIfAbsent(submission.slice().digest(), submission.admission()) == null;
+        if (isNew) {
+            sent.computeIfAbsent(submission.header().partition(), _ -> new ArrayList<>())
+                    .add(submission.slice());
+        }
+        return isNew;
+    }
+
+    /** Every slice that a publisher has sent for the partition, oldest first. */
+    public List<Slice> sentTo(int partition) {
+        return Collections.unmodifiableList(sent.getOrDefault(partition, List.of()));
     }
 
     /** Notes a slice that its publisher sent with a bad signature. */

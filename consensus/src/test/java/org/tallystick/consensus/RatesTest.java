@@ -1,0 +1,116 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.SetAppRate;
+import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
+
+/** One member's apps are held to 100 KiB a second, and try to get more in every way that they have. */
+class RatesTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int GREEDY = 1;
+    private static final int RATE = 100 * Limits.KIB;
+    private static final int SECONDS = 40;
+    private static final byte[] RECORD = new byte[RATE / 2];
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host witness = group.hosts.getFirst();
+    private int publishers;
+
+    RatesTest() {
+        group.createPartitions(MEMBERS);
+        group.enact(new SetLimit(Limit.MEMBER_RATE, "member-" + GREEDY, RATE));
+    }
+
+    @Test
+    void manyPublishersAtManyHomesShareOneRate() {
+        flood(slices -> group.hosts.get(publishers % MEMBERS).submit(slices), 2);
+
+        assertThat(secondsWorthLogged(2)).isBetween(SECONDS - 2L, SECONDS + 2L);
+        assertThat(witness.refusals).containsOnly(Refusal.THROTTLED);
+    }
+
+    @Test
+    void aLyingHomeGainsOnlyABurstAndGetsNoLeaderBlamed() {
+        flood(
+                slices -> IntStream.range(0, MEMBERS)
+                        .filter(to -> to != GREEDY)
+                        .forEach(to -> group.hosts.get(GREEDY).deliver(to, new Relay(slices, true))),
+                2);
+
+        assertThat(secondsWorthLogged(2)).isBetween(SECONDS - 2L, SECONDS + 4L);
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLyingLeaderIsOutvotedWithinSeconds() {
+
+        flood(this::proposeOutOfOwnPocket, GREEDY);
+
+        // Three seconds at ten times the rate, after the first six seconds' worth. Unchecked it would be 400.
+        assertThat(secondsWorthLogged(GREEDY)).isBetween(30L, 2L * SECONDS);
+    }
+
+    @Test
+    void anAppsOwnRateLeavesItsMembersOtherAppsAlone() {
+        group.enact(new SetAppRate("member-0", "other-app", RATE));
+        for (int i = 0; i < 100; i++) {
+            witness.submit(group.firstSlices(0, 2, IntStream.of(i), RECORD));
+            group.submit(0, 0, i, List.of(3), RECORD);
+            group.runFor(SECOND / 20);
+        }
+
+        assertThat(secondsWorthLogged(2)).isBetween(4L, 7L);
+        assertThat(witness.height(3)).isEqualTo(100);
+    }
+
+    /** At ten times the rate, each slice from a new publisher. Another member's app must not notice. */
+    private void flood(Consumer<List<Submission>> send, int partition) {
+        for (int i = 0; i < 20 * SECONDS; i++) {
+            send.accept(group.firstSlices(GREEDY, partition, IntStream.of(publishers++), RECORD));
+            group.submit(0, 0, i, List.of(3), new byte[1]);
+            group.runFor(SECOND / 20);
+            assertThat(witness.height(3)).isEqualTo(i + 1);
+        }
+    }
+
+    private void proposeOutOfOwnPocket(List<Submission> slices) {
+        ChainHead head = witness.height(GREEDY) == 0
+                ? ChainHead.genesis(group.roster.exchange(), GREEDY)
+                : witness.log.get(GREEDY).getLast().last().head();
+        Batch batch = Batch.after(
+                head,
+                0,
+                0,
+                group.wallMillis(),
+                witness.height(0),
+                List.of(slices.getFirst().slice()));
+        group.hosts
+                .get(GREEDY)
+                .broadcast(new Proposal(List.of(
+                        new Proposal.Entry(0, batch, List.of(slices.getFirst().admission())))));
+    }
+
+    private long secondsWorthLogged(int partition) {
+        return witness.log.getOrDefault(partition, List.of()).stream()
+                        .flatMap(range -> range.batches().stream())
+                        .flatMap(batch -> batch.slices().stream())
+                        .mapToLong(Slice::sizeBytes)
+                        .sum()
+                / RATE;
+    }
+}

@@ -1,0 +1,340 @@
+package org.tallystick.ledger.governance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Decision.State;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+
+class DecisionsTest {
+    private static final List<String> NAMES =
+            List.of("customs", "port", "port.north", "bank", "line", "rail", "insurer");
+    private static final int CUSTOMS = 0;
+    private static final int PORT = 1;
+    private static final int BANK = 3;
+    private static final String OWN = "customs.releases";
+    private static final String COMMON = "releases";
+
+    private final Random random = new Random(1);
+    private final List<SigningKey> authorities =
+            NAMES.stream().map(name -> SigningKey.generate(random)).toList();
+    private final PrivateKeys appKeys = PrivateKeys.generate(random);
+    private final Roster roster = Roster.founding(
+            "test",
+            IntStream.range(0, NAMES.size())
+                    .mapToObj(i -> new Member(NAMES.get(i), authorities.get(i).verifyingKey()))
+                    .toList(),
+            List.of(new Group(NAMES.stream()
+                    .map(name -> new NodeEntry(
+                            PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2)))
+                    .toList())));
+    private final Catalog catalog = new Catalog(roster);
+    private long timeMillis;
+
+    DecisionsTest() {
+        var access = new Access(Audience.of("customs", "port/cranes"), Audience.of("customs", "bank"));
+        log(CUSTOMS, new CreateTopic(OWN, 2, Retention.DEFAULT, false, 1, access));
+        log(CUSTOMS, new CreateTopic(COMMON, 1));
+    }
+
+    @Test
+    void whatCouldDestroyOrExposeTakesFiveApprovalsEvenFromTheOwner() {
+        for (Change change : List.of(
+                new SetAccess(OWN, Right.READ, Audience.of("customs", "bank", "line/app")),
+                new SetAccess(OWN, Right.PUBLISH, Audience.of("port")),
+                new SetAccess(OWN, Right.READ, Audience.EVERYONE),
+                new SetRetention(OWN, new Retention(Retention.UNLIMITED, Limits.MIB)),
+                new SetRetention(OWN, new Retention(1000, Limits.MIB)),
+                new SetAccess(COMMON, Right.PUBLISH, Audience.of("customs")),
+                new SetRetention(COMMON, Retention.FOREVER),
+                new SetLimit(Limit.TOPICS, "customs", 9_999),
+                new DeleteTopic(OWN))) {
+            List<Topic> before = catalog.topics();
+            Motion motion = propose(CUSTOMS, change);
+            approve(motion, 1, 2, 3);
+            assertThat(stateOf(motion)).as("%s", change).isEqualTo(State.OPEN);
+            assertThat(catalog.topics()).isEqualTo(before);
+            approve(motion, 6);
+            assertThat(stateOf(motion)).as("%s", change).isEqualTo(State.ENACTED);
+        }
+    }
+
+    @Test
+    void aMembersOwnAffairsNeedItAloneAndNoOtherMemberWillDo() {
+        for (Change change : List.of(
+                new SetAccess(OWN, Right.PUBLISH, Audience.of("customs/desk", "port/cranes")),
+                new SetRetention(OWN, Retention.FOREVER),
+                new SetAppRate("customs", "desk", Limits.MIB),
+                new SetCreators("customs", Audience.NOBODY),
+                new Revoke("customs", "desk", null),
+                new CreateTopic("customs.more", 1))) {
+            Motion motion = propose(PORT, change);
+            approve(motion, BANK);
+            assertThat(stateOf(motion)).as("%s", change).isEqualTo(State.OPEN);
+            approve(motion, CUSTOMS);
+            assertThat(stateOf(motion)).as("%s", change).isEqualTo(State.ENACTED);
+        }
+    }
+
+    @Test
+    void anOwnAffairCarriesNothingElseWithIt() {
+        assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new DeleteTopic(OWN))))
+                .isEqualTo(State.OPEN);
+        assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new Revoke("bank", "teller", null))))
+                .isEqualTo(State.OPEN);
+        assertThat(catalog.revisedAtHeight()).isZero();
+    }
+
+    @Test
+    void twoMembersCannotMakeUpTheMissingVotes() {
+        Motion motion = propose(PORT, new DeleteTopic(OWN));
+        Motion harmless = propose(CUSTOMS, new SetLimit(Limit.TOPICS, "", 6_000));
+        approve(motion, BANK);
+        Digest digest = motion.digest();
+        for (int member = 0; member < 9; member++) {
+            SigningKey real = authorities.get(member % NAMES.size());
+            for (Vote forged : List.of(
+                    Vote.sign(roster.exchange(), authorities.get(PORT), digest, member, true),
+                    Vote.sign(roster.exchange(), appKeys.signing(), digest, member, true),
+                    Vote.sign(digest, real, digest, member, true),
+                    new Vote(
+                            digest,
+                            member,
+                            true,
+                            Vote.sign(roster.exchange(), real, harmless.digest(), member, true)
+                                    .signature()),
+                    new Vote(
+                            digest,
+                            member,
+                            true,
+                            Vote.sign(roster.exchange(), real, digest, member, false)
+                                    .signature()))) {
+                assertThat(log(member % NAMES.size(), forged)).hasSize(1);
+            }
+        }
+        assertThat(log(
+                        PORT,
+                        Propose.sign(
+                                roster.exchange(),
+                                authorities.get(PORT),
+                                motionOf(CUSTOMS, new Revoke("customs", "desk", null)))))
+                .hasSize(1);
+
+        assertThat(catalog.decisions().on(digest).orElseThrow().side(true, roster))
+                .containsExactly("port", "bank");
+        assertThat(catalog.revisedAtHeight()).isZero();
+    }
+
+    @Test
+    void neitherAProposalNorAWithdrawnApprovalCanBeReplayed() {
+        Motion first = propose(CUSTOMS, new SetCreators("customs", Audience.of("customs")));
+        propose(CUSTOMS, new SetCreators("customs", Audience.NOBODY));
+        log(PORT, Propose.sign(roster.exchange(), authorities.get(CUSTOMS), first));
+        assertThat(catalog.rules().creatorsOf("customs")).isEqualTo(Audience.NOBODY);
+
+        Motion motion = propose(PORT, new DeleteTopic(OWN));
+        approve(motion, 2, 3, 4);
+        reject(motion, 4);
+        approve(motion, 4, 5);
+        assertThat(stateOf(motion)).isEqualTo(State.OPEN);
+    }
+
+    @Test
+    void aProposalEndsByThreeRejectionsByWithdrawalOrByAge() {
+        Motion outvoted = propose(PORT, new DeleteTopic(OWN));
+        reject(outvoted, 5, 6);
+        assertThat(stateOf(outvoted)).isEqualTo(State.OPEN);
+        reject(outvoted, 0);
+        Motion withdrawn = propose(PORT, new DeleteTopic(OWN));
+        reject(withdrawn, PORT);
+        approve(withdrawn, 0, 2, 3, 4, 5);
+        Motion old = propose(PORT, new DeleteTopic(OWN));
+        approve(old, 2, 3, 4);
+        timeMillis = old.expiresAtMillis() + 1;
+        approve(old, 5);
+
+        assertThat(Stream.of(outvoted, withdrawn, old).map(this::stateOf))
+                .containsExactly(State.REJECTED, State.REJECTED, State.EXPIRED);
+        assertThat(catalog.topic(OWN)).isPresent();
+    }
+
+    @Test
+    void aProposalThatCannotBeCarriedOutInFullChangesNothing() {
+        Motion motion = propose(PORT, new SetLimit(Limit.TOPICS, "", 1), new SetRetention(OWN, Retention.SHORTEST));
+        approve(propose(CUSTOMS, new DeleteTopic(OWN)), 1, 2, 3, 4);
+        approve(motion, 2, 3, 4, 5);
+
+        assertThat(stateOf(motion)).isEqualTo(State.FAILED);
+        assertThat(catalog.rules().limit(Limit.TOPICS, "port")).isEqualTo(Limit.TOPICS.atFounding());
+    }
+
+    @Test
+    void aDeletedNameIsNeverUsedAgainEvenIfAllAgree() {
+        approve(propose(CUSTOMS, new DeleteTopic(OWN), new SetAccess(OWN, Right.READ, Audience.EVERYONE)), 1, 2, 3, 4);
+        assertThat(log(CUSTOMS, new CreateTopic(OWN, 2)))
+                .singleElement()
+                .asString()
+                .contains("can never be used again");
+        approve(propose(CUSTOMS, new CreateTopic(OWN, 2)), 1, 2, 3, 4, 5, 6);
+
+        assertThat(catalog.topic(OWN)).isEmpty();
+        assertThat(catalog.everCreated(OWN).orElseThrow().access()).isEqualTo(Access.CLOSED);
+    }
+
+    @Test
+    void anAppCreatesTopicsOnlyForItsOwnMemberAndWithinItsLimits() {
+        assertThat(log(PORT, new CreateTopic("customs.fake", 1)))
+                .singleElement()
+                .asString()
+                .contains("namespace of customs");
+        assertThat(log(PORT, new CreateTopic("port.north.fake", 1)))
+                .singleElement()
+                .asString()
+                .contains("namespace of port.north");
+        assertThat(log(PORT, new CreateTopic("port.a", 10_000))).isEmpty();
+        assertThat(log(PORT, new CreateTopic("port.b", 2_501)))
+                .singleElement()
+                .asString()
+                .contains("'partitions' of 12500", "5 of the 7 members");
+
+        approve(
+                propose(
+                        BANK,
+                        new SetLimit(Limit.COMMON_TOPICS, "", 0),
+                        new SetLimit(Limit.RETENTION, "", Retention.DEFAULT.millis()),
+                        new SetLimit(Limit.TOPICS, "bank", 1)),
+                0,
+                1,
+                2,
+                4);
+        assertThat(log(BANK, new CreateTopic("common", 1)))
+                .singleElement()
+                .asString()
+                .contains("common-topics");
+        assertThat(log(BANK, new CreateTopic("bank.a", 1, Retention.FOREVER)))
+                .singleElement()
+                .asString()
+                .contains("'retention' of 30d");
+        assertThat(log(BANK, new CreateTopic("bank.a", 1))).isEmpty();
+        assertThat(log(BANK, new CreateTopic("bank.b", 1)))
+                .singleElement()
+                .asString()
+                .contains("'topics' of 1");
+        assertThat(stateOf(propose(CUSTOMS, new SetRetention(OWN, Retention.FOREVER))))
+                .isEqualTo(State.OPEN);
+
+        propose(CUSTOMS, new SetCreators("customs", Audience.of("customs/ops")));
+        assertThat(log(CUSTOMS, new CreateTopic("customs.b", 1)))
+                .singleElement()
+                .asString()
+                .contains("its authority can change");
+        assertThat(catalog.topics()).extracting(Topic::name).containsExactly(OWN, COMMON, "port.a", "bank.a");
+    }
+
+    @Test
+    void revokingOneKeyLeavesTheNameAndOtherMembersApps() {
+        VerifyingKey key = appKeys.publicKeys().signing();
+        propose(BANK, new Revoke("bank", "teller", key));
+
+        Revocations revocations = catalog.revocations();
+        assertThat(revocations.heightOf("bank", "teller", key))
+                .isEqualTo(catalog.head().height());
+        assertThat(revocations.heightOf("bank", "teller", authorities.get(0).verifyingKey()))
+                .isEqualTo(Revocations.NEVER);
+        assertThat(revocations.heightOf("port", "teller", key)).isEqualTo(Revocations.NEVER);
+    }
+
+    @Test
+    void noDamagedRecordStopsTheReplayOrHasAnEffect() {
+        byte[] good = Propose.sign(
+                        roster.exchange(),
+                        authorities.get(CUSTOMS),
+                        motionOf(
+                                CUSTOMS,
+                                new SetAccess(OWN, Right.READ, Audience.NOBODY),
+                                new Revoke(
+                                        "customs", "desk", appKeys.publicKeys().signing())))
+                .encode();
+        for (int i = 0; i < good.length; i++) {
+            byte[] flipped = good.clone();
+            flipped[i] ^= (byte) (1 << random.nextInt(8));
+            byte[] cut = Arrays.copyOf(good, i);
+            assertThat(log(PORT, out -> out.raw(flipped))).hasSize(1);
+            assertThat(log(PORT, out -> out.raw(cut))).hasSize(1);
+        }
+        assertThat(catalog.decisions().all()).isEmpty();
+    }
+
+    private Motion motionOf(int proposer, Change... changes) {
+        return new Motion(proposer, random.nextLong(), timeMillis + 1000, "a reason", List.of(changes));
+    }
+
+    private Motion propose(int proposer, Change... changes) {
+        Motion motion = motionOf(proposer, changes);
+        assertThat(log(proposer, Propose.sign(roster.exchange(), authorities.get(proposer), motion)))
+                .isEmpty();
+        return motion;
+    }
+
+    private void approve(Motion motion, int... members) {
+        IntStream.of(members)
+                .forEach(member -> log(
+                        PORT, Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true)));
+    }
+
+    private void reject(Motion motion, int... members) {
+        IntStream.of(members)
+                .forEach(member -> log(
+                        PORT, Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, false)));
+    }
+
+    private State stateOf(Motion motion) {
+        return catalog.decisions().on(motion.digest()).orElseThrow().state();
+    }
+
+    /** Returns the objection, if the record has no effect. */
+    private List<String> log(int member, Encodable command) {
+        var records = Records.of(List.of(command.encode()));
+        var header = new SliceHeader(
+                new PublisherId(new AppId(member, "admin", appKeys.publicKeys()), 0),
+                Catalog.GOVERNANCE_PARTITION,
+                1,
+                0,
+                1,
+                records.root());
+        var slice = new Slice(
+                header,
+                Authorship.sign(roster.exchange(), appKeys.signing(), List.of(header))
+                        .get(0),
+                records);
+        var objections = new ArrayList<String>();
+        catalog.apply(
+                Batch.after(catalog.head(), 0, 0, timeMillis, 0, List.of(slice)),
+                (app, objection) -> objections.add(objection));
+        return objections;
+    }
+}

@@ -1,0 +1,112 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** Checks that one group logs nothing that its publisher had no right to publish. */
+public final class RightsAudit {
+    /** The promised three seconds, on the slowest clock. */
+    private static final long GRACE_MILLIS = 3_600;
+
+    private final World world;
+    private final Cast cast;
+    private final Chronicle chronicle;
+    private final Catalog catalog;
+    /** By member: since when its disk has held each governance height, from height 1 on. */
+    private final List<List<Long>> heldSinceMillis = new ArrayList<>();
+
+    RightsAudit(World world, Cast cast, Chronicle chronicle, Roster roster) {
+        this.world = world;
+        this.cast = cast;
+        this.chronicle = chronicle;
+        catalog = new Catalog(roster);
+        roster.members().forEach(_ -> heldSinceMillis.add(new ArrayList<>()));
+    }
+
+    /** The height falls when a disk is lost. */
+    void onGovernanceHeld(int member, long height) {
+        List<Long> since = heldSinceMillis.get(member);
+        while (since.size() > height) {
+            since.removeLast();
+        }
+        while (since.size() < height) {
+            since.add(world.trueDateMillis());
+        }
+    }
+
+    void onCertified(Batch batch) {
+        long named = batch.header().governanceHeight();
+        for (Slice slice : batch.slices()) {
+            SliceHeader header = slice.header();
+            Invariant.ONLY_ALLOWED_PUBLISHERS.require(
+                    !forbids(header, named), () -> Describe.slice(header) + " is logged under height " + named);
+            long lostAt = latest().head().height();
+            if (forbids(header, lostAt)) {
+                while (forbids(header, lostAt - 1)) {
+                    lostAt--;
+                }
+                world.coverage().count(Milestone.LOGGED_WHILE_LOSING_THE_RIGHT);
+                Invariant.LOST_RIGHTS_STAY_LOST.require(
+                        cast.isQuorumWithLiars(
+                                honestUnawareOf(lostAt, chronicle.firstSeenMillis(batch) - GRACE_MILLIS)),
+                        () -> Describe.slice(header) + " was proposed long after its publisher had lost the right");
+            }
+        }
+    }
+
+    private long honestUnawareOf(long height, long atMillis) {
+        return cast.honest().stream()
+                .map(heldSinceMillis::get)
+                .filter(since -> since.size() < height || since.get((int) height - 1) > atMillis)
+                .count();
+    }
+
+    public @Nullable Topic topicOf(int partition) {
+        return latest().topicOf(partition).orElse(null);
+    }
+
+    public boolean forbidsNow(SliceHeader slice) {
+        return forbids(slice, latest().head().height());
+    }
+
+    /** A client may be told that it is not allowed only if that has been so. */
+    public void onForbidden(AppId app, int partition) {
+        Invariant.P6_NO_FALSE_FAILURE.require(
+                LongStream.rangeClosed(1, latest().head().height()).anyMatch(height -> forbids(app, partition, height)),
+                () -> app.name() + " was told that it may not publish");
+        world.coverage().count(Milestone.PUBLISHER_FORBIDDEN);
+    }
+
+    private boolean forbids(SliceHeader slice, long height) {
+        return forbids(slice.publisher().app(), slice.partition(), height);
+    }
+
+    private boolean forbids(AppId app, int partition, long height) {
+        String member = latest().roster().memberName(app.member());
+        List<String> allowed = catalog.historyOf(partition)
+                .map(topic -> topic.at(height).access().publishers().entries())
+                .orElse(List.of("*"));
+        return catalog.revocations().heightOf(member, app) <= height
+                || Collections.disjoint(allowed, List.of("*", member, member + "/" + app.name()));
+    }
+
+    private Catalog latest() {
+        List<Batch> log = chronicle.log(Catalog.GOVERNANCE_PARTITION);
+        log.subList((int) catalog.head().height(), log.size()).forEach(catalog::apply);
+        return catalog;
+    }
+}
