@@ -16,14 +16,14 @@ CPU in small pages, and 3 s in huge ones.
 | Generational Shenandoah, soft limit 1,200 MB | 45 ms | 93 ms | 70 ms | 416 s | 2.05 GB | under 4 ms |
 | ZGC, soft limit 1,400 MB | 37 ms | 90 ms | 50 ms | 400 s | 1.97 GB | under 1 ms |
 | Parallel, 900 MB young | 32 ms | 109 ms | 55 ms | 364 s | 1.54 GB | 18 to 29 ms |
-| G1, 768 MB young (shipped) | 34 ms | 59 ms | 55 ms | 366 s | 1.66 GB | 14 to 29 ms |
+| G1, 768 MB young (shipped then) | 34 ms | 59 ms | 55 ms | 366 s | 1.66 GB | 14 to 29 ms |
 
 In the first, third and fourth runs delay climbed in the last seconds, which sets their p99. The disk is the likely cause, so the
 typical second is the fairer figure. The first run was also the first on a fresh machine.
 
 At `--scale 0.2`, 15 to 22 s after the start, p50 was about 50 ms with G1, 80 ms with ZGC and 400 ms with Shenandoah: the machine
 has no CPU to spare for their barriers. All three runs broke down at about 30 s. Under that backlog G1 paused for 200 to 560 ms,
-as what waits is copied into fresh pages, and nodes grew to 3 GB. That is not solved.
+as what waits is copied into fresh pages, and nodes grew to 3 GB. See [below](#a-young-space-that-yields).
 
 **G1 stays.** ZGC's shorter tail is paid for with 10% more CPU, which near the limit costs more delay than the pauses do. It is the
 better choice for a node with cores to spare. Parallel is no cheaper, and must sooner or later stop for a full collection.
@@ -52,3 +52,45 @@ keeps, and that each new batch replaces. Keeping those in arrays that are writte
 
 An ahead-of-time cache was not built. It needs a training run for each class path, and delay was no worse in the first seconds
 at full load than later.
+
+## Fewer survivors, and a heap that is touched in time
+
+A heap dump of a node at 35,000 messages a second, laid over G1's log of its regions, showed what the young objects hang from. The log also
+showed that **the kernel took over a third of a pause's CPU**, for fresh pages to promote into.
+
+| What survived | Now |
+|---|---|
+| Each partition's marks, twice: 76,000 objects | One array for each summary, written over (`Marks`) |
+| Locks and certificates, each with its quorum's list of signed votes | They share the bundle and one array of votes |
+| A block's start, the last votes' leaves, the trim point | Bytes or plain fields |
+| A copy of every partition, for as long as a checkpoint took | Encoded into one buffer that is reused |
+
+`HeapWarmer` has the kernel back the whole heap once the node is busy. `AlwaysPreTouch` would do that for an idle node too.
+
+Medians of all seven nodes' pauses, `--scale 0.14`, all clients. Builds ran beside both runs, so threads waited for cores, and CPU time is the better guide.
+
+| | Young objects held by old ones | Copied | User CPU | Kernel CPU | Pause |
+|---|---|---|---|---|---|
+| Before | 360,000 | 55 MB | 100 ms | 60 ms | 39 ms |
+| After | 203,000 (in a third run) | 49 MB | 70 ms | 0 | 26 ms |
+
+**A few milliseconds were not reached.** Eight threads with cores of their own would need about 10 ms for that work. What is left is bundles that locks hold on to,
+arrays that grow during the first retention, and some 60,000 pointers from partitions to their newest head, lock and block. Copying those into place
+would cost every batch what it saves once in two seconds; that was not tried.
+
+Options were judged again, with other ones on each node of a run. None of these helped: promoting at once (32 ms against 23), 4 or 14 collector
+threads (32 and 27), Parallel (54, on a heap that was not warmed), and in another run cards of 128 bytes, or no refinement threads. ZGC took 12% more CPU over the run and 20% more at full load. **G1 stays.**
+
+## A young space that yields
+
+With a fixed young space, a backlog grew the heap, onto fresh pages, in the middle of pauses. Each marking then grew it further, to keep 40% free.
+Now the young space takes what the old leaves of the 1,344 MB, from 256 to 1,024 MB. One run, 90,000 messages a second offered, all clients, more than the machine could take:
+
+| Young space | Nodes | Largest resident size | Pauses | Longest | Paused in all |
+|---|---|---|---|---|---|
+| 768 MB | 3 | 2,605 to 2,946 MB | 31 to 35 | 550 to 680 ms | 3.9 to 4.8 s |
+| Yielding (shipped) | 4 | 1,867 to 2,171 MB | 65 to 89 | 227 to 302 ms | 4.1 to 4.8 s |
+
+So a node that is this far behind can still pass 2 GiB. Only a limit on the heap would prevent that, by stopping the node.
+At 50,000 a second the two did not differ beyond the noise (mean pauses of 32 ms against 34 to 37), and nodes took 1,652 to 1,814 MB. The peaks there are a checkpoint's map of the journal,
+which is now limited to 200 MiB.

@@ -22,7 +22,7 @@ exploring: most ended before the disk slowed, or were blamed on a neighbour.
 **What to try, in order.**
 
 1. `Chore.keepUp` makes the appending thread do a checkpoint that is too far behind, which stops its votes, and is the likely standstill.
-   Holding publishers at the door would be better.
+   Holding publishers at the door would be better. **Done:** [never-standing-still.md](never-standing-still.md).
 2. Keep an overload from feeding itself. Clients whose slices wait 2 s send them again and change member, thousands at once, and
    leaders are deposed for a slowness that is the disk's.
 3. Write less: publishers by number and not by their 85 bytes, and leaves by reference. That is about 15%.
