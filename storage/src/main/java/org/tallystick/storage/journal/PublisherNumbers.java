@@ -20,6 +20,9 @@ public final class PublisherNumbers {
     private volatile PublisherId[] byNumber = new PublisherId[16];
     private volatile int count;
 
+    /** By hash, the number last found. The map costs several cache misses, twice for each slice. A guess is checked, so races do no harm. */
+    private final int[] guesses = new int[1 << 16];
+
     public int assign(PublisherId publisher) {
         int number = find(publisher);
         if (number == UNKNOWN) {
@@ -35,8 +38,17 @@ public final class PublisherNumbers {
     }
 
     public int find(PublisherId publisher) {
+        int slot = publisher.hashCode() & (guesses.length - 1);
+        int guess = guesses[slot];
+        if (guess < count && publisher.equals(byNumber[guess])) {
+            return guess;
+        }
         Integer number = numbers.get(publisher);
-        return number == null ? UNKNOWN : number;
+        if (number == null) {
+            return UNKNOWN;
+        }
+        guesses[slot] = number;
+        return number;
     }
 
     public PublisherId named(long number) {
