@@ -6,11 +6,13 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.Network;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -55,7 +57,8 @@ final class FrameReader implements ConnectionHandler {
     private final Network.Receiver receiver;
     private final Executor helpers;
     private final SignatureCache signatures;
-    private final Verifier verifier;
+    private final Supplier<Roster> roster;
+    private final ProofCache proofs;
     private final boolean isOnEngineThread;
 
     /** Guarded by this object's lock, unless the connection is on the engine's thread. */
@@ -63,13 +66,15 @@ final class FrameReader implements ConnectionHandler {
 
     private int waitingBytes;
 
-    FrameReader(Driver driver, Network.Receiver receiver, Executor helpers, Roster roster, ProofCache proofs) {
+    FrameReader(
+            Driver driver, Network.Receiver receiver, Executor helpers, Supplier<Roster> roster, ProofCache proofs) {
         this.driver = driver;
         this.isOnEngineThread = driver.ownsSockets();
         this.receiver = receiver;
         this.helpers = helpers;
         this.signatures = proofs.signatures();
-        this.verifier = new Verifier(roster, proofs);
+        this.roster = roster;
+        this.proofs = proofs;
     }
 
     @Override
@@ -121,7 +126,8 @@ final class FrameReader implements ConnectionHandler {
             ToClient message = ByteReader.decode(payload, ToClient::read);
             CertifiedRange range = checksAhead ? rangeIn(message) : null;
             if (range != null) {
-                verifier.verifyQuorum(range.last().header().group(), range.certificate());
+                BatchHeader last = range.last().header();
+                new Verifier(roster.get(), proofs).verifyQuorum(last.group(), range.certificate(), last.epoch());
             }
             return engine -> engine.onMessage(message);
         } catch (MalformedException | InvalidProofException e) {

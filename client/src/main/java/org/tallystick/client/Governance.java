@@ -13,6 +13,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Propose;
 import org.tallystick.ledger.governance.Vote;
@@ -76,6 +77,11 @@ public final class Governance {
     /** For a vote that was signed elsewhere. */
     public CompletableFuture<Decision> submit(Vote signed) {
         return client.call(() -> driver.engine.motions().vote(signed));
+    }
+
+    /** Begins the epoch that a passed proposal asks for. Any app may. A node whose keys it retires stops at once. */
+    public CompletableFuture<Roster> enact(Enactment approved) {
+        return client.call(() -> driver.engine.motions().enact(approved));
     }
 
     private static int memberOf(SigningKey authority, Roster roster) {

@@ -1,8 +1,10 @@
 package org.tallystick.client;
 
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.engine.Network;
+import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
@@ -16,13 +18,13 @@ final class TlsNetwork implements Network {
     private final Transport transport;
     private final Loop loop;
     private final org.tallystick.transport.Identity self;
-    private final BiFunction<Roster, Receiver, ConnectionHandler> readers;
+    private final BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers;
 
     TlsNetwork(
             Transport transport,
             Loop loop,
             Identity identity,
-            BiFunction<Roster, Receiver, ConnectionHandler> readers) {
+            BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
         this.self = org.tallystick.transport.Identity.ofApp(
@@ -41,9 +43,14 @@ final class TlsNetwork implements Network {
     }
 
     @Override
+    public Roster latest(Roster known) {
+        return self.roster();
+    }
+
+    @Override
     public Network.Connection connect(int group, int member, Receiver receiver) {
         var connection = transport.connect(
-                loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(roster(), receiver));
+                loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(this::roster, receiver));
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {

@@ -86,7 +86,7 @@ final class CatchUp {
             if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {
                 LogStart start = starts.get(partition.id);
                 long heightBefore = partition.certifiedHeight();
-                if (settlement.adopt(partition, range.certificate(), range.batches())) {
+                if (settlement.adopt(partition, range)) {
                     helped = true;
                 } else if (start != null
                         && start.snapshot().height() > partition.certifiedHeight()

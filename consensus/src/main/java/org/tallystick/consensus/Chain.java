@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -138,6 +139,11 @@ final class Chain {
         return checkpointDueAtMillis;
     }
 
+    /** Call it only for the governance log. */
+    boolean backsBarrier() {
+        return backed.stream().anyMatch(link -> Enactment.isBarrier(link.batch()));
+    }
+
     boolean backsCheckpoint() {
         for (Link link : backed) {
             if (link.batch().checkpoint() != null) {
@@ -149,12 +155,12 @@ final class Chain {
 
     /** The one checkpoint that may follow the tip with this time, or null if none is due by then. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, Retention inForce) {
+    Checkpoint checkpointAt(long timeMillis, Retention inForce, boolean beginsEpoch) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
-        return timeMillis < atTip.checkpointDueAtMillis(inForce)
+        return !beginsEpoch && timeMillis < atTip.checkpointDueAtMillis(inForce)
                 ? null
                 : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
     }

@@ -6,12 +6,15 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 
-/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to seal or trim has none. */
+/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to cover or trim has none, but for
+ * one after each change of the group's keys: its seal. */
 final class Checkpoints {
 
     private static final int LOOKED_AT_PER_TICK = 512;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long. */
     private static final long QUIET_MICROS = 3_000_000;
+
+    private static final long SEAL_MICROS = 10_000_000;
 
     private final Context context;
     private final Partitions partitions;
@@ -28,23 +31,34 @@ final class Checkpoints {
         this.viewChanges = viewChanges;
     }
 
-    static boolean mayPropose(Context context, Partition partition) {
+    /** True if the next batch, under that much governance, would be the first since the group's keys changed. */
+    static boolean isSealDue(Context context, Partition partition, long governanceHeight) {
+        long sealHeight = context.epochs.sealHeight();
+        return sealHeight > partition.createdAt
+                && sealHeight <= governanceHeight
+                && sealHeight > partition.chain.tip().governanceHeight();
+    }
+
+    static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return context.wallMillis >= chain.checkpointDueAtMillis()
+        return (context.wallMillis >= chain.checkpointDueAtMillis() || isSealDue(context, partition, governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
     }
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */
-    static boolean isValid(Partition partition, Batch batch, long clockMillis, long settledHeight) {
+    static boolean isValid(Context context, Partition partition, Batch batch, long clockMillis, long settledHeight) {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
+        boolean beginsEpoch =
+                batch.header().epoch() > context.epochs.at(partition.chain.tip().governanceHeight());
         return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
-                && Objects.requireNonNull(batch.checkpoint()).equals(partition.chain.checkpointAt(time, retention));
+                && Objects.requireNonNull(batch.checkpoint())
+                        .equals(partition.chain.checkpointAt(time, retention, beginsEpoch));
     }
 
     void tick() {
@@ -52,7 +66,7 @@ final class Checkpoints {
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
-            if (context.wallMillis < partition.chain.checkpointDueAtMillis()
+            if ((context.wallMillis < partition.chain.checkpointDueAtMillis() && !awaitsSeal(partition))
                     || peers.standing() != Standing.CURRENT
                     || catchUp.isBehind(partition)) {
                 partition.timers.checkpointDueSince = Context.NEVER;
@@ -62,6 +76,13 @@ final class Checkpoints {
         }
     }
 
+    private boolean awaitsSeal(Partition partition) {
+        long sealHeight = context.epochs.sealHeight();
+        return sealHeight > partition.createdAt
+                && sealHeight <= partitions.governanceHeightToPropose()
+                && sealHeight > partition.judgedUnder();
+    }
+
     private void onDue(Partition partition) {
         Timers timers = partition.timers;
         if (timers.checkpointDueSince == Context.NEVER) {
@@ -69,6 +90,10 @@ final class Checkpoints {
         }
         // A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it.
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
+        if (awaitsSeal(partition)) {
+            // No clock says when a seal is due, and retired keys count for something until it is made.
+            marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, SEAL_MICROS) : 0;
+        }
         if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= marginMicros) {
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {

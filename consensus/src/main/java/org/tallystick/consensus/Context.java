@@ -14,6 +14,7 @@ final class Context {
     final Pace pace;
     final Outbox outbox;
     final Custody custody;
+    final Epochs epochs;
 
     /** Monotonic, in microseconds. */
     long now;
@@ -51,7 +52,8 @@ final class Context {
         this.sharedGovernanceHeight = seat.ordersGovernance() ? Long.MAX_VALUE : 0;
         this.effects = effects;
         this.pace = new Pace(tuning.paceMicros());
-        this.outbox = new Outbox(pace, boot, counter, effects);
+        this.outbox = new Outbox(pace, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
+        this.epochs = new Epochs(seat, effects);
         this.custody = new Custody(seat.size());
     }
 

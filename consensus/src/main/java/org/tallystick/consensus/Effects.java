@@ -66,6 +66,9 @@ public interface Effects {
     /** The governance log has added groups, whose nodes may now connect. Also called while the replica is being made. */
     default void rosterGrew(Roster roster) {}
 
+    /** The replica has certified a change of the roster. It must be stored, and told to all before anything more is sent. */
+    default void rosterChanged(Roster roster) {}
+
     /** Something that an operator would want in the log. These are rare. */
     void note(String event);
 }

@@ -94,11 +94,12 @@ final class GovernanceFollower {
     }
 
     private void adopt(CertifiedRange range) {
+        context.epochs.onCertified(range.last(), range::certificate);
         for (Batch batch : range.batches()) {
             context.outbox.record(new JournalRecord.Held(batch));
             partitions.applyGovernance(batch);
         }
-        context.outbox.record(new JournalRecord.Adopted(range.certificate()));
+        context.outbox.record(new JournalRecord.Adopted(range.certificate().bare()));
         heightByFlush.put(context.outbox.flushOfLatestRecord(), partitions.governanceHeight());
         context.effects.certified(range.batches(), () -> range);
     }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.Height;
@@ -14,6 +16,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.roster.Roster;
 
 /** Answers peers that are catching up. It reads the disk, so it runs away from the replica's thread. */
 public final class HistoryServer {
@@ -21,9 +24,11 @@ public final class HistoryServer {
     private static final int RANGE_BYTES = Limits.MIB;
 
     private final History history;
+    private final Anchors anchors;
     private final Consumer<DamagedHistoryException> onDamage;
 
-    public HistoryServer(History history, Consumer<DamagedHistoryException> onDamage) {
+    public HistoryServer(History history, Supplier<Roster> rosters, Consumer<DamagedHistoryException> onDamage) {
+        this.anchors = new Anchors(history, rosters);
         this.history = history;
         this.onDamage = onDamage;
     }
@@ -66,7 +71,7 @@ public final class HistoryServer {
                     ? history.logStart(partition).orElse(null)
                     : null;
             long from = start == null ? afterHeight : start.snapshot().height();
-            return history.read(partition, from, RANGE_BYTES).map(range -> new Part(range, start));
+            return history.read(partition, from, RANGE_BYTES).map(range -> new Part(anchors.addTo(range), start));
         } catch (DamagedHistoryException e) {
             onDamage.accept(e);
             return Optional.empty();

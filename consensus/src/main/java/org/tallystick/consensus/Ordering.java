@@ -5,6 +5,8 @@ import java.util.List;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
@@ -214,6 +216,7 @@ final class Ordering {
     private boolean isNext(Chain chain, Batch batch) {
         return chain.tip().isFollowedBy(batch.header())
                 && batch.header().governanceHeight() <= partitions.governanceHeight()
+                && !(batch.partition() == Catalog.GOVERNANCE_PARTITION && chain.backsBarrier())
                 && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES);
     }
 
@@ -224,8 +227,12 @@ final class Ordering {
         if (header.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())) {
             return false;
         }
+        if (header.epoch() != context.epochs.at(header.governanceHeight())
+                || (partition.id == Catalog.GOVERNANCE_PARTITION && !keepsEpochsApart(slot.batch))) {
+            return false;
+        }
         if (slot.batch.checkpoint() != null) {
-            return Checkpoints.isValid(partition, slot.batch, clock, partitions.rights.settledHeight());
+            return Checkpoints.isValid(context, partition, slot.batch, clock, partitions.rights.settledHeight());
         }
         return slot.isAdmitted
                 && !(partition.checksSignatures && slot.hasTags)
@@ -235,6 +242,12 @@ final class Ordering {
                 && partitions.rights.allowsAll(partition, slot.batch)
                 && partitions.rates.admitsAll(slot.batch)
                 && partition.chain.sequences().areNext(slot.batch.slices());
+    }
+
+    /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */
+    private boolean keepsEpochsApart(Batch batch) {
+        return batch.header().epoch() == partitions.enactedEpoch()
+                && (batch.slices().size() == 1 || batch.slices().stream().noneMatch(Enactment::isBarrier));
     }
 
     /** What a quorum has committed is final in every view, so this needs no earlier vote by this replica. */

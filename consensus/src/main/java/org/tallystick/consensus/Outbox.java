@@ -25,6 +25,7 @@ final class Outbox {
 
     private final Pacer pacer;
     private final long boot;
+    private final int keyEpoch;
     private final Effects effects;
     private final List<Round> voting = new ArrayList<>();
     private final List<Statement> statements = new ArrayList<>();
@@ -38,7 +39,8 @@ final class Outbox {
     private long flushStartedAt;
     private long lingerUntil = Long.MAX_VALUE;
 
-    Outbox(Pace pace, long boot, long counter, Effects effects) {
+    Outbox(Pace pace, long boot, long counter, int keyEpoch, Effects effects) {
+        this.keyEpoch = keyEpoch;
         this.pacer = new Pacer(pace::micros, BURST);
         this.boot = boot;
         this.counter = counter;
@@ -123,7 +125,7 @@ final class Outbox {
             }
             pacer.spend(now);
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one.
-            raiseCounter(Math.max(counter + 1, wallMillis * 1000));
+            raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
         }
         witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
         witnessed.clear();

@@ -170,6 +170,18 @@ final class Partition {
         return ballots;
     }
 
+    void forgetBallotsOf(int member) {
+        if (ballots != null) {
+            ballots.asks[member] = null;
+            ballots.reports.remove(member);
+        }
+    }
+
+    /** The least governance height that a batch after its certified head can name. */
+    long judgedUnder() {
+        return Math.max(createdAt, chain.certified().governanceHeight());
+    }
+
     boolean maySpeak() {
         return context.isDiskVouchedFor && !hasForgotten && isKnownToAQuorum();
     }

@@ -64,6 +64,11 @@ final class Partitions {
         return catalog.head().height();
     }
 
+    /** As far as its own governance log goes. */
+    int enactedEpoch() {
+        return catalog.roster().epoch();
+    }
+
     ChainHead governanceHead() {
         return catalog.head();
     }
@@ -114,7 +119,7 @@ final class Partitions {
         context.effects.rosterGrew(roster);
         if (seat.groupId() >= first
                 && seat.groupId() < roster.groups().size()
-                && !roster.group(seat.groupId()).equals(seat.group())) {
+                && !roster.firstGroup(seat.groupId()).equals(seat.roster().firstGroup(seat.groupId()))) {
             isImpostor = true;
             context.effects.note(
                     "The governance log has added group " + seat.groupId()

@@ -8,6 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
@@ -49,7 +51,7 @@ final class Proposer {
                 && !partition.isReady
                 && (hasRecordsToPropose(partition)
                         || inherited(partition) != null
-                        || Checkpoints.mayPropose(context, partition))) {
+                        || Checkpoints.mayPropose(context, partition, partitions.governanceHeightToPropose()))) {
             partition.isReady = true;
             ready.add(partition);
         }
@@ -132,13 +134,18 @@ final class Proposer {
         if (inherited != null) {
             return new Proposal.Entry(partition.view(), inherited, List.of());
         }
-        if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)) {
+        if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)
+                || (partition.id == Catalog.GOVERNANCE_PARTITION && partition.chain.backsBarrier())) {
             return null;
         }
         Seat seat = context.seat;
-        Checkpoint checkpoint = Checkpoints.mayPropose(context, partition)
+        long governanceHeight = governanceHeightFor(partition);
+        int epoch = context.epochs.at(governanceHeight);
+        Checkpoint checkpoint = Checkpoints.mayPropose(context, partition, governanceHeight)
                 ? partition.chain.checkpointAt(
-                        context.wallMillis, partition.retentionAt(governanceHeightFor(partition)))
+                        context.wallMillis,
+                        partition.retentionAt(governanceHeight),
+                        Checkpoints.isSealDue(context, partition, governanceHeight))
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(
@@ -146,9 +153,9 @@ final class Proposer {
                     Batch.checkpointAfter(
                             partition.chain.tip(),
                             seat.groupId(),
-                            seat.roster().epoch(),
+                            epoch,
                             context.wallMillis,
-                            partitions.governanceHeightToPropose(),
+                            governanceHeight,
                             checkpoint),
                     List.of());
         }
@@ -163,12 +170,7 @@ final class Proposer {
             admissions[i] = chosen.get(i).admission();
         }
         Batch batch = Batch.after(
-                partition.chain.tip(),
-                seat.groupId(),
-                seat.roster().epoch(),
-                context.wallMillis,
-                partitions.governanceHeightToPropose(),
-                List.of(slices));
+                partition.chain.tip(), seat.groupId(), epoch, context.wallMillis, governanceHeight, List.of(slices));
         return new Proposal.Entry(partition.view(), batch, List.of(admissions));
     }
 
@@ -194,7 +196,10 @@ final class Proposer {
                     break;
                 }
                 bytes += next.submission().sizeBytes();
-                if (!chosen.isEmpty() && (bytes > BATCH_BYTES || chosen.size() == Limits.MAX_BATCH_SLICES)) {
+                if (!chosen.isEmpty()
+                        && (bytes > BATCH_BYTES
+                                || chosen.size() == Limits.MAX_BATCH_SLICES
+                                || mustBeApart(chosen.getFirst(), next.submission()))) {
                     chosen.forEach(
                             served -> sendToBack(partition, served.header().publisher()));
                     return chosen;
@@ -205,6 +210,10 @@ final class Proposer {
         }
         partition.drainedAt = partition.chain.rewinds();
         return chosen;
+    }
+
+    private static boolean mustBeApart(Submission one, Submission other) {
+        return Enactment.isBarrier(one.slice()) || Enactment.isBarrier(other.slice());
     }
 
     private static void sendToBack(Partition partition, PublisherId publisher) {

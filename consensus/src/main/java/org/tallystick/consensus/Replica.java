@@ -19,6 +19,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
@@ -27,6 +28,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.Waiting;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -61,6 +63,7 @@ public final class Replica {
     private final Amnesia amnesia;
     private final Rejoins rejoins;
     private final Doubts doubts;
+    private final Retirements retirements;
     /** Null in group 0. */
     private final @Nullable GovernanceFollower follower;
 
@@ -97,6 +100,7 @@ public final class Replica {
         handOver = new HandOver(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
         doubts = new Doubts(context, partitions, requests, viewChanges);
+        retirements = new Retirements(context, partitions, peers, rounds, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
         partitions.all().forEach(Partition::markChanged);
     }
@@ -136,6 +140,10 @@ public final class Replica {
 
     public void onPeerMessage(Inspected inspected) {
         int sender = inspected.sender();
+        learn(inspected.roster());
+        if (context.epochs.isRekeyedAfter(inspected.roster().epoch(), sender)) {
+            return;
+        }
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
         if (inspected.isProofOfMalice() && inspected.message() instanceof Doubt doubt) {
@@ -158,14 +166,23 @@ public final class Replica {
             }
             case Envelope envelope -> onEnvelope(envelope);
             case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
-            case NewViews starts ->
-                starts.views()
-                        .forEach(start -> in(start.partition(), partition -> viewStarts.onNewView(partition, start)));
+            case NewViews starts -> {
+                for (int i = 0; i < starts.views().size(); i++) {
+                    NewView start = starts.views().get(i);
+                    ifHonoured(
+                            start.partition(),
+                            inspected.keysThrough(i),
+                            partition -> viewStarts.onNewView(partition, start));
+                }
+            }
             case ViewQuery query -> in(query.partition(), partition -> viewStarts.onViewQuery(sender, partition));
             case LockQuery(Height certified) ->
                 in(certified.partition(), partition -> viewStarts.onLockQuery(sender, partition, certified.height()));
             case LockChain chain ->
-                in(chain.proof().leaf().partition(), partition -> viewStarts.onLockChain(partition, chain));
+                ifHonoured(
+                        chain.proof().leaf().partition(),
+                        inspected.keysThrough(0),
+                        partition -> viewStarts.onLockChain(partition, chain, inspected.keysThrough(0)));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
             case HistoryReply reply -> {
@@ -177,8 +194,21 @@ public final class Replica {
 
     /** An answer to {@link Effects#askParent}. */
     public void onGovernance(Inspected inspected) {
+        learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
             follow(reply);
+        }
+    }
+
+    private void learn(Roster roster) {
+        context.epochs.learn(roster);
+        retirements.followUp();
+    }
+
+    private void ifHonoured(int id, int keysThrough, Consumer<Partition> action) {
+        Partition partition = partitions.get(id);
+        if (partition != null && context.epochs.honours(keysThrough, partition, peers.standing())) {
+            action.accept(partition);
         }
     }
 
@@ -201,7 +231,9 @@ public final class Replica {
         if (follower != null) {
             follower.onFlushed();
         }
-        envelopes.forEach(this::onEnvelope);
+        if (!context.epochs.isOwnKeyRetired()) {
+            envelopes.forEach(this::onEnvelope);
+        }
     }
 
     private void onEnvelope(Envelope envelope) {
@@ -322,6 +354,7 @@ public final class Replica {
     }
 
     private void followUpGovernance() {
+        retirements.followUp();
         if (governanceFollowedUp != partitions.governanceHeight()) {
             if (partitions.rights.revisedAtHeight() > governanceFollowedUp) {
                 requests.dropForbidden();
@@ -355,6 +388,16 @@ public final class Replica {
 
     public Conduct conduct(int member) {
         return peers.conduct(member);
+    }
+
+    /** That of the latest roster that it has proof of. */
+    public int epoch() {
+        return context.epochs.roster().epoch();
+    }
+
+    /** While there are any, the last change of this group's keys is not complete here. */
+    public int unsealedPartitions() {
+        return retirements.unsealed();
     }
 
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */

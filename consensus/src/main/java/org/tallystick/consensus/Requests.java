@@ -54,7 +54,7 @@ final class Requests {
             }
         } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
             refuse(request, Refusal.DISK_FULL);
-        } else if (!partitions.rights.allowsNow(partition, header.publisher().app())) {
+        } else if (!partitions.rights.allowsNow(partition, header.publisher().app()) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (!isCheckedEnough(partition, request)
                 || !partitions.rights.allows(
@@ -171,6 +171,31 @@ final class Requests {
             }
         }
         return hadSlices;
+    }
+
+    /** Drops the slices whose credentials a change of the roster has voided. Returns true if there were any. */
+    boolean dropVoid(Partition partition) {
+        boolean hadAny = false;
+        for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+            Backlog backlog = backlogs.next();
+            for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
+                if (isVoid(request)) {
+                    hadAny = true;
+                    backlog.byFirstSequence.remove(request.header().firstSequence());
+                    allowances.release(request);
+                    refuse(request, Refusal.FORBIDDEN);
+                }
+            }
+            if (backlog.byFirstSequence.isEmpty()) {
+                backlogs.remove();
+                partition.markChanged();
+            }
+        }
+        return hadAny;
+    }
+
+    private boolean isVoid(Backlog.Request request) {
+        return request.slice().isVoidIn(context.epochs.roster().epoch());
     }
 
     /** Drops what may no longer be logged, so that no leader is timed for it. */

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -112,6 +113,13 @@ final class Rounds {
         while (share.earlyVoteCount > MAX_EARLY_VOTES_PER_PEER) {
             share.earlyVoteCount -= share.earlyVotes.pollFirstEntry().getValue().size();
         }
+    }
+
+    void forgetVotesOf(int member) {
+        forEach(round -> Arrays.stream(Phase.values())
+                .forEach(phase -> round.tally(phase).forget(member)));
+        shares.get(member).earlyVotes.clear();
+        shares.get(member).earlyVoteCount = 0;
     }
 
     boolean hasRoomToPropose(int member) {

@@ -40,6 +40,7 @@ final class Settlement {
         partition.raiseLock(new Lock(leaf, certificate));
         certifiedBatches += path.size();
         if (partition.id == Catalog.GOVERNANCE_PARTITION) {
+            context.epochs.onCertified(path.getLast(), certificate);
             path.forEach(partitions::applyGovernance);
         }
         context.effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
@@ -62,25 +63,37 @@ final class Settlement {
         context.outbox.record(new JournalRecord.Skipped(start));
         partition.chain.skipTo(start);
         partition.hasFinishedSlots = true;
-        adopt(partition, next.certificate(), next.batches());
+        adopt(partition, next);
         requests.reconsider(partition);
     }
 
-    /** Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain. */
-    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches) {
+    boolean adopt(Partition partition, CertifiedRange range) {
+        return adopt(
+                partition,
+                range.certificate(),
+                range.batches(),
+                range.last().header().epoch());
+    }
+
+    /**
+     * Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain.
+     *
+     * @param keysThrough an epoch by which none of the proof's keys was retired. They prove nothing about a later one
+     */
+    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough) {
         Leaf leaf = proof.leaf();
         noticeRival(partition, leaf);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
         List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
-        if (path == null) {
+        if (path == null || (!path.isEmpty() && path.getLast().header().epoch() > keysThrough)) {
             return false;
         }
         path.forEach(partition::hold);
         if (proof.phase() == Phase.ATTEST && !path.isEmpty()) {
-            context.outbox.record(new JournalRecord.Adopted(proof));
+            context.outbox.record(new JournalRecord.Adopted(proof.bare()));
             certify(partition, path, leaf, () -> proof);
         } else if (leaf.outranks(partition.lock().leaf())) {
-            context.outbox.record(new JournalRecord.Adopted(proof));
+            context.outbox.record(new JournalRecord.Adopted(proof.bare()));
             partition.raiseLock(Lock.of(proof));
         }
         partition.markChanged();

@@ -60,6 +60,14 @@ final class Tally {
         return mayMove;
     }
 
+    void forget(int signer) {
+        votes.removeIf(vote -> vote.signer() == signer);
+        forAll &= ~(1 << signer);
+        for (int i = 0; forSome != null && i < leaves; i++) {
+            forSome[i] &= ~(1 << signer);
+        }
+    }
+
     private boolean isThreshold(int count) {
         return count == quorum || count == enough;
     }

@@ -78,9 +78,9 @@ final class ViewStarts {
     }
 
     /** If the batches do not reach this replica's chain, it is behind. Catch-up mends that, and it asks again. */
-    void onLockChain(Partition partition, LockChain chain) {
+    void onLockChain(Partition partition, LockChain chain, int keysThrough) {
         if (!partition.isStarted()) {
-            settlement.adopt(partition, chain.proof(), chain.batches());
+            settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough);
         }
     }
 

@@ -75,7 +75,11 @@ public final class Node implements AutoCloseable {
 
     private volatile boolean isLeaving;
 
-    private Node() {}
+    private final RosterKeeper keeper;
+
+    private Node(RosterKeeper keeper) {
+        this.keeper = keeper;
+    }
 
     /**
      * Recovers from the data folder, and returns once the node listens.
@@ -85,7 +89,7 @@ public final class Node implements AutoCloseable {
      * @throws StorageException if the data folder cannot be used
      */
     public static Node start(NodeConfig config, Wiring wiring, Thread.UncaughtExceptionHandler onFailure) {
-        var node = new Node();
+        var node = new Node(new RosterKeeper(config, onFailure));
         try {
             node.assemble(config, wiring, onFailure);
             return node;
@@ -101,6 +105,11 @@ public final class Node implements AutoCloseable {
         return Objects.requireNonNull(gracefulStop).run(limit);
     }
 
+    /** Returns when the roster no longer lists this node's keys. Nobody listens to it then: close it. */
+    public void awaitRetirement() throws InterruptedException {
+        keeper.awaitRetirement();
+    }
+
     /** Finishes the flush under way, and closes the store. */
     @Override
     public synchronized void close() {
@@ -113,9 +122,10 @@ public final class Node implements AutoCloseable {
         Seat seat = config.seat();
         NodeConfig.Threads threads = config.threads();
         var self = Identity.ofNode(
-                seat.roster(), seat.groupId(), seat.member(), config.keys().signing());
+                keeper.latest(), seat.groupId(), seat.member(), config.keys().signing());
         var inspector = new Inspector(
                 seat,
+                keeper.latest(),
                 config.keys().agreement(),
                 new SignatureCache(REMEMBERED_SIGNATURES),
                 () -> System.nanoTime() / 1000);
@@ -145,13 +155,14 @@ public final class Node implements AutoCloseable {
         DiskThread disk =
                 own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
         Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
-        var history = new HistoryServer(store, readers::onDamage);
+        var history = new HistoryServer(store, keeper.latest(), readers::onDamage);
         PeerReads peerReads = own(new PeerReads(seat.size(), history, peers), PeerReads::close);
         ChildLinks children = own(new ChildLinks(history, statistics), ChildLinks::close);
         var parents = new ParentLinks(seat, self, inspector, peerLoops, replicaThread.newInbox(), statistics);
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+        keeper.report(watch, replicaThread.newInbox(), statistics);
         var scrubber = new Scrubber(
                 seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
         var inbound = new InboundPeers(

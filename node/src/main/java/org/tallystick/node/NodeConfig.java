@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,11 +10,14 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Tenure;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.storage.Keeping;
 import org.tallystick.transport.config.CharterFile;
+import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.JsonFile;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
@@ -73,7 +77,7 @@ public record NodeConfig(
     }
 
     private static NodeConfig parse(Section in) {
-        Roster roster = RosterFile.readSigned(in.path("roster"));
+        Roster roster = RosterKeeper.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(
@@ -87,15 +91,10 @@ public record NodeConfig(
                 in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1,
                 0);
         Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
+        requireSeat(in, roster);
         var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
-        PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(in.path("keys")));
-        if (!keys.publicKeys().equals(listed.keys())) {
-            throw in.wrong(
-                    "keys",
-                    "names a key file that is not the one the roster lists for " + roster.memberName(seat.member())
-                            + " in group " + seat.groupId() + ". Check \"member\", \"group\" and \"roster\"");
-        }
+        PrivateKeys keys = listedKeys(in, seat);
         Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
         Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
         if (peerListen.equals(clientListen)) {
@@ -128,6 +127,52 @@ public record NodeConfig(
             return USUAL_HTTP_LISTEN;
         }
         return in.text("httpListen").equals("off") ? null : in.address("httpListen");
+    }
+
+    private static void requireSeat(Section in, Roster roster) {
+        String name = in.text("member");
+        for (int epoch = 0; epoch < roster.epoch(); epoch++) {
+            int seat = roster.lineage().membersIn(epoch).stream()
+                    .map(Member::name)
+                    .toList()
+                    .indexOf(name);
+            if (seat >= 0 && !roster.memberName(seat).equals(name)) {
+                throw new ConfigException(
+                        "The members have given the seat of " + name + " to " + roster.memberName(seat)
+                                + ", so this node has no part in the exchange. Its data is unchanged. Destroy its key files.");
+            }
+        }
+    }
+
+    /** Those of "keys" and "nextKeys" that the roster lists now. */
+    private static PrivateKeys listedKeys(Section in, Seat seat) {
+        List<String> settings = in.has("nextKeys") ? List.of("keys", "nextKeys") : List.of("keys");
+        List<PrivateKeys> held = settings.stream()
+                // The old file is to be destroyed as soon as the next is in use.
+                .filter(setting -> settings.size() == 1 || setting.equals("nextKeys") || Files.exists(in.path(setting)))
+                .map(setting -> KeyFile.read(KeyFile.requirePrivate(in.path(setting))))
+                .toList();
+        String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
+        for (PrivateKeys keys : held) {
+            if (keys.publicKeys().equals(seat.group().node(seat.member()).keys())) {
+                return keys;
+            }
+        }
+        for (Tenure tenure : seat.roster().tenures(seat.groupId(), seat.member())) {
+            if (!tenure.isCurrent()
+                    && held.stream()
+                            .anyMatch(keys -> keys.signing().verifyingKey().equals(tenure.key()))) {
+                throw new ConfigException(
+                        "The members retired this key of " + node + " in epoch " + (tenure.through() + 1)
+                                + ", so this node cannot run with it. Its data is unchanged. If this machine is to go on, set \"nextKeys\""
+                                + " to the new key file and start it again. Destroy the old key file either way.");
+            }
+        }
+        throw in.wrong(
+                "keys",
+                "names a key file that is not the one the roster lists for " + node
+                        + ". Check \"member\", \"group\" and \"roster\". A new key needs the roster that `tally roster update`"
+                        + " writes once the change is enacted");
     }
 
     private static Scrubber.Pace parseScrub(Section in) {

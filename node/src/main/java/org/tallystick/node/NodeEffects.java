@@ -76,6 +76,11 @@ record NodeEffects(
     }
 
     @Override
+    public void rosterChanged(Roster roster) {
+        self.learn(roster);
+    }
+
+    @Override
     public void note(String event) {
         LOG.info(event);
     }

@@ -2,7 +2,6 @@ package org.tallystick.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,24 +31,39 @@ public final class NodeMain {
         run(Path.of(args[0]), _ -> Wiring.DIRECT);
     }
 
-    /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure ends it at once. */
+    /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure or the loss of its seat ends it at once. */
     public static void run(Path configFile, Function<NodeConfig, Wiring> wiring) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
         // Alongside recovery, so that a restart is over sooner.
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
-            NodeConfig config = NodeConfig.read(configFile);
-            LogLines.nameNode(config.seat());
-            Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
-            HeapWarmer.start();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, config.handOverLimit()), "shutdown"));
+            for (boolean isFirst = true; ; isFirst = false) {
+                // Once the node's keys are retired, this finds the next ones or says why it cannot go on.
+                NodeConfig config = NodeConfig.read(configFile);
+                LogLines.nameNode(config.seat());
+                Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
+                if (isFirst) {
+                    HeapWarmer.start();
+                }
+                runUntilRetired(node, config);
+            }
         } catch (ConfigException e) {
             halt(EXIT_MISCONFIGURED, e.getMessage(), null);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | InterruptedException e) {
             onFailure(Thread.currentThread(), e);
         }
-        while (true) {
-            LockSupport.park();
+    }
+
+    private static void runUntilRetired(Node node, NodeConfig config) throws InterruptedException {
+        var hook = new Thread(() -> stop(node, config.handOverLimit()), "shutdown");
+        Runtime.getRuntime().addShutdownHook(hook);
+        node.awaitRetirement();
+        LOG.info("The roster has retired this node's keys.");
+        node.close();
+        try {
+            Runtime.getRuntime().removeShutdownHook(hook);
+        } catch (IllegalStateException alreadyStopping) {
+            Thread.currentThread().join();
         }
     }
 

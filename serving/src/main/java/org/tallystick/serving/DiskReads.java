@@ -130,7 +130,7 @@ final class DiskReads {
     }
 
     private int runOnReader(Queue queue, Read read) {
-        var log = new LogReader(shard.history);
+        var log = new LogReader(shard.history, shard.inspector::roster);
         Runnable outcome = () -> read.onFailure().accept(Problem.UNAVAILABLE);
         try {
             if (log.height(read.partition()) >= read.height()) {

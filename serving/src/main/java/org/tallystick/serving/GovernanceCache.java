@@ -11,13 +11,20 @@ final class GovernanceCache {
 
     private final Map<Long, Found.Range> byHeightBefore = new HashMap<>();
     private long bytes;
+    private int epoch;
 
     /**
      * A range that ended at an earlier head is not used. Clients would get the log in as many pieces as it had heads,
      * and each piece costs each of them a certificate check.
      */
     @Nullable
-    Delivery after(long height, long head) {
+    Delivery after(long height, long head, int presentEpoch) {
+        if (epoch != presentEpoch) {
+            // A certificate that stood alone may now need an anchor.
+            epoch = presentEpoch;
+            byHeightBefore.clear();
+            bytes = 0;
+        }
         Found.Range range = byHeightBefore.get(height);
         return range != null && (range.isFull() || range.delivery().lastHeight() >= head) ? range.delivery() : null;
     }

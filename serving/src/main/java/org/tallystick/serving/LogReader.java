@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
@@ -18,6 +20,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -29,9 +32,11 @@ import org.tallystick.ledger.wire.ToNode;
  */
 final class LogReader {
     private final History history;
+    private final Anchors anchors;
     private int rangeBytes;
 
-    LogReader(History history) {
+    LogReader(History history, Supplier<Roster> rosters) {
+        this.anchors = new Anchors(history, rosters);
         this.history = history;
     }
 
@@ -57,6 +62,7 @@ final class LogReader {
     private Found rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
         long storedHeight = history.height(partition);
         EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
+                .map(stored -> anchors.addTo(stored, prefix))
                 .orElse(null);
         if (range == null) {
             return new Found.Gone(trimCovering(partition, height + 1));
@@ -87,6 +93,7 @@ final class LogReader {
             return null;
         }
         return history.read(partition, height - 1, 1)
+                .map(anchors::addTo)
                 .map(range -> CertifiedHeader.of(range, range.batches().size() - 1))
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
@@ -150,7 +157,8 @@ final class LogReader {
 
     /** Empty if the batch has just been trimmed. */
     private Optional<ToClient.Logged> lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
-        CertifiedRange range = history.read(partition, height - 1, 1).orElse(null);
+        CertifiedRange range =
+                history.read(partition, height - 1, 1).map(anchors::addTo).orElse(null);
         if (range == null && height <= history.startHeight(partition)) {
             return Optional.empty();
         }

@@ -123,7 +123,10 @@ final class Subscriptions {
 
     private @Nullable Delivery fromMemory(Subscription subscription) {
         Delivery cached = isGovernance(subscription)
-                ? shard.governance.after(subscription.height, shard.heights.of(subscription.partition))
+                ? shard.governance.after(
+                        subscription.height,
+                        shard.heights.of(subscription.partition),
+                        shard.inspector.roster().epoch())
                 : null;
         return cached != null ? cached : shard.feeds.recentAfter(subscription);
     }

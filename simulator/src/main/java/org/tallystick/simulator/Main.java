@@ -36,6 +36,9 @@ public final class Main implements Callable<Integer> {
             description = "Change rights and retention, and revoke credentials, during the faults.")
     private boolean hasPolitics;
 
+    @Option(names = "--rosters", description = "Change keys and machines during the faults, and leak the retired keys.")
+    private boolean changesRoster;
+
     @Option(
             names = "--costs",
             description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
@@ -87,7 +90,7 @@ public final class Main implements Callable<Integer> {
 
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(seed, groups, hasPolitics, traces ? System.out::println : null);
+            return Simulation.run(seed, groups, hasPolitics, changesRoster, traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

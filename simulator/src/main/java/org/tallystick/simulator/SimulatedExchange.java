@@ -198,7 +198,7 @@ public final class SimulatedExchange {
         Browser.browse(stage, newApp(home, "browser"), topic, partitionIndex);
     }
 
-    private Founders.App newApp(int home, String kind) {
+    Founders.App newApp(int home, String kind) {
         return stage.founders().app(home, kind + "-" + group(0).names++);
     }
 

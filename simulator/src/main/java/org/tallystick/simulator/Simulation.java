@@ -18,6 +18,7 @@ import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.Violation;
 import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.lie.Thieves;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Dice;
@@ -44,7 +45,10 @@ public final class Simulation {
     private final Traffic traffic;
     private final @Nullable Politics politics;
 
-    private Simulation(World world, int groupCount, boolean hasPolitics) {
+    /** Null in the runs in which the roster stays as it is. */
+    private final @Nullable Reseating reseating;
+
+    private Simulation(World world, int groupCount, boolean hasPolitics, boolean changesRoster) {
         this.world = world;
         dice = world.dice();
         exchange = new SimulatedExchange(
@@ -57,6 +61,7 @@ public final class Simulation {
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);
         politics = hasPolitics ? new Politics(exchange) : null;
+        reseating = changesRoster ? new Reseating(exchange, !hasPolitics) : null;
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
@@ -70,8 +75,14 @@ public final class Simulation {
 
     /** With {@link Politics}, rights and retention change during the storm. */
     public static Outcome run(long seed, int groups, boolean hasPolitics, @Nullable Consumer<String> trace) {
+        return run(seed, groups, hasPolitics, false, trace);
+    }
+
+    /** With {@link Reseating}, keys and machines change too, and the liars get the retired keys. */
+    public static Outcome run(
+            long seed, int groups, boolean hasPolitics, boolean changesRoster, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world, groups, hasPolitics);
+        var simulation = new Simulation(world, groups, hasPolitics, changesRoster);
         Violation violation = null;
         try {
             simulation.run();
@@ -103,6 +114,9 @@ public final class Simulation {
         withPolitics(Politics::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
+            if (reseating != null && dice.nextBoolean()) {
+                retireManyKeys(reseating);
+            }
         }
         weatherTheStorm();
         if (!awaitAQuorumOfHonestVoters()) {
@@ -115,11 +129,17 @@ public final class Simulation {
         exchange.runUntil(traffic::hasAllTopics);
         withPolitics(members -> exchange.runUntil(members::isSettled));
         exchange.runUntilAppsAreDone();
+        if (reseating != null) {
+            exchange.runUntil(reseating::isComplete);
+        }
         traffic.publishEverywhere();
         withPolitics(Politics::publish);
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
+        if (reseating != null) {
+            exchange.runUntil(reseating::isDoneEverywhere);
+        }
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         if (dice.chance(0.3)) {
             traffic.topics().stream()
@@ -144,6 +164,27 @@ public final class Simulation {
         }
     }
 
+    /** So many that the liars will have a quorum of the first epoch, and that the first certificates need anchors. */
+    private void retireManyKeys(Reseating members) {
+        for (int left = dice.nextInt(founders.maxFaulty() + 1, founders.size() + 1); left > 0; left--) {
+            traffic.burst();
+            members.changeAny(_ -> {});
+            exchange.runUntil(members::isComplete);
+        }
+    }
+
+    private void changeRosterDuring(List<Storm> storms, Reseating members) {
+        world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
+            if (members.isComplete()) {
+                traffic.burst();
+                members.changeAny(change -> change.nodes().stream()
+                        .filter(_ -> dice.chance(0.3))
+                        .forEach(node -> storms.get(node.group())
+                                .replace(exchange.group(node.group()).member(change.member()))));
+            }
+        });
+    }
+
     private Stream<Machine> honestMachines() {
         return groups.stream().flatMap(group -> group.honest().stream());
     }
@@ -151,7 +192,7 @@ public final class Simulation {
     private void recruitLiars() {
         int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
         List<Lie> usual = Stream.of(Lie.values())
-                .filter(lie -> lie != Lie.FORBIDDEN_SLICE)
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && !Thieves.LIES.contains(lie))
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
@@ -160,6 +201,9 @@ public final class Simulation {
         // The first topic's first partition is the busiest, and member 1 leads it.
         var order = new LinkedHashSet<>(dice.someOf(List.of(1), 0.5));
         order.addAll(dice.shuffled(founders.members()));
+        if (reseating != null) {
+            lies.addAll(dice.someOf(Thieves.LIES, 0.7));
+        }
         for (int member : List.copyOf(order).subList(0, liars)) {
             if (dice.chance(twinChance)) {
                 groups.forEach(group -> group.addTwinOf(member));
@@ -187,6 +231,9 @@ public final class Simulation {
         traffic.flow(durationMicros, storm::isRaging);
         withPolitics(members -> members.flow(durationMicros, storm::isRaging));
         storms.forEach(Storm::begin);
+        if (reseating != null) {
+            changeRosterDuring(storms, reseating);
+        }
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);
         storms.forEach(Storm::end);

@@ -13,6 +13,7 @@ import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.machine.Network;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
 /**
@@ -223,6 +224,18 @@ final class Storm {
             afterAWhile(() -> damage(machine));
         } else {
             damage(machine);
+        }
+    }
+
+    /** A new machine with an empty disk takes the place of one whose keys are retired, whether or not that one knows. */
+    void replace(Machine machine) {
+        if (isRaging && machine.isHonest() && mayDamage(machine)) {
+            machine.cutPower();
+            if (machine.drives().wipe()) {
+                machine.drives().keep(exchange.stage().keyring().latest());
+                world.record(Milestone.MACHINE_REPLACED, machine);
+            }
+            afterAWhile(machine::start);
         }
     }
 

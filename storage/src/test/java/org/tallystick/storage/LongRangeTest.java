@@ -160,8 +160,8 @@ class LongRangeTest {
 
     private void repair(Store store) {
         assertThat(Machine.scrubAll(store)).hasSize(1);
-        HistoryReply reply =
-                new HistoryServer(archived(new Machine(2)), _ -> {}).answer(new HistoryQuery(1, store.damage()));
+        HistoryReply reply = new HistoryServer(archived(new Machine(2)), Samples.SEAT::roster, _ -> {})
+                .answer(new HistoryQuery(1, store.damage()));
         assertThat(store.repair(
                         reply.ranges().getFirst(),
                         reply.starts().stream().findFirst().orElse(null)))

@@ -123,7 +123,7 @@ class RetentionTest {
         Store store = own.start();
         Machine.scrubAll(store);
         for (int round = 0; round < 200 && !store.damage().isEmpty(); round++) {
-            HistoryReply reply = new HistoryServer(peer, _ -> {})
+            HistoryReply reply = new HistoryServer(peer, Samples.SEAT::roster, _ -> {})
                     .answer(new HistoryQuery(1, store.damage().subList(0, 1)));
             store.repair(
                     reply.ranges().getFirst(),

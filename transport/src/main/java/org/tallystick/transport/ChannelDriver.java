@@ -61,7 +61,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         // One deadline covers connecting, the handshake and the greeting.
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
-        connection.writeThrough(writer);
+        connection.writeThrough(writer, opening.news);
         connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
@@ -199,7 +199,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     @Override
     public int maxFrameBytes() {
-        return connection.handler() == null ? Greeting.MAX_FRAME_BYTES : connection.limits.maxInboundFrameBytes();
+        return connection.handler() == null ? opening.maxFrameBytes() : connection.limits.maxInboundFrameBytes();
     }
 
     @Override
@@ -213,10 +213,13 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     }
 
     private boolean deliver(ByteBuffer payload, boolean isOwned) throws TransportException {
-        cancelDeadline();
         ConnectionHandler handler = connection.handler();
+        if (handler == null && opening.takeNews(payload)) {
+            return mayDeliver();
+        }
+        cancelDeadline();
         if (handler != null) {
-            if (connection.isOpen()) {
+            if (connection.isOpen() && !opening.news.take(payload) && connection.isPeerStillCurrent()) {
                 long start = System.nanoTime();
                 if (isOwned) {
                     handler.onOwnedFrame(connection, payload);

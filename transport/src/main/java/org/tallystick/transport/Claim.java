@@ -12,19 +12,70 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Tenure;
 import org.tallystick.transport.TransportException.Reason;
 
-/** "Whoever holds this TLS key is this node or app", signed by that node or app. It travels in the certificate. */
-record Claim(int version, Digest exchange, Peer peer, Signature signature) implements Encodable {
+/**
+ * "Whoever holds this TLS key is this node or app", signed by that node or app. It travels in the certificate.
+ *
+ * @param keyEpoch that in which a node's key came in, or 0 for an app. It only says which key to check with
+ */
+record Claim(int version, Digest exchange, Peer peer, int keyEpoch, Signature signature) implements Encodable {
     /** The version of everything spoken over a connection. It comes first, so that the rest may change. */
     static final int VERSION = 1;
 
+    /** @param key a node's own, or the authority key that issued an app's credential. It may have been retired */
+    record Holder(Peer peer, VerifyingKey key) {
+        boolean isCurrent(Roster roster) {
+            return peer instanceof Peer.Node node
+                    ? roster.group(node.group())
+                            .node(node.member())
+                            .keys()
+                            .signing()
+                            .equals(key)
+                    : roster.lineage()
+                            .issuersOf(((Peer.App) peer).credential().app().member())
+                            .contains(key);
+        }
+
+        void requireCurrent(Roster roster) throws TransportException {
+            if (isCurrent(roster)) {
+                return;
+            }
+            throw peer instanceof Peer.App app
+                    ? new TransportException(
+                            Reason.INVALID_CREDENTIAL,
+                            "the credential of app " + app.credential().app().name()
+                                    + " is void, as the key that issued it is retired. Ask the member for a new one.")
+                    : new TransportException(
+                            Reason.UNKNOWN_KEY, "the members have retired this key of " + describe(peer, roster) + ".");
+        }
+    }
+
     static Claim sign(Roster roster, Peer self, SigningKey key, PublicKey tlsKey) {
-        return new Claim(VERSION, roster.exchange(), self, key.sign(message(roster.exchange(), self, tlsKey)));
+        int keyEpoch = self instanceof Peer.Node node && isIn(roster, node)
+                ? roster.tenures(node.group(), node.member()).stream()
+                        .filter(tenure -> tenure.key().equals(key.verifyingKey()))
+                        .mapToInt(Tenure::from)
+                        .findFirst()
+                        .orElse(0)
+                : 0;
+        return new Claim(
+                VERSION,
+                roster.exchange(),
+                self,
+                keyEpoch,
+                key.sign(message(roster.exchange(), self, keyEpoch, tlsKey)));
     }
 
     /** Returns who holds {@code tlsKey}. That the other end holds it is what the TLS handshake has shown. */
     static Peer verify(byte[] encoded, PublicKey tlsKey, Roster roster) throws TransportException {
+        Holder holder = decode(encoded).check(tlsKey, roster);
+        holder.requireCurrent(roster);
+        return holder.peer;
+    }
+
+    static Claim decode(byte[] encoded) throws TransportException {
         try {
             int version = new ByteReader(encoded).u16();
             if (version != VERSION) {
@@ -33,45 +84,64 @@ record Claim(int version, Digest exchange, Peer peer, Signature signature) imple
                         "one end speaks protocol version " + version + " and the other " + VERSION
                                 + ". Upgrade the older one.");
             }
-            Claim claim = ByteReader.decode(encoded, Claim::read);
-            claim.check(tlsKey, roster);
-            return claim.peer;
+            return ByteReader.decode(encoded, Claim::read);
         } catch (MalformedException e) {
             throw new TransportException(Reason.MALFORMED, "the certificate is malformed: " + e.getMessage(), e);
         }
     }
 
-    private void check(PublicKey tlsKey, Roster roster) throws TransportException {
+    /** True if it cannot be checked before the roster has been brought up to date. */
+    boolean isAheadOf(Roster roster) {
+        return exchange.equals(roster.exchange()) && keyEpoch > roster.epoch();
+    }
+
+    Holder check(PublicKey tlsKey, Roster roster) throws TransportException {
         if (!exchange.equals(roster.exchange())) {
             throw new TransportException(
                     Reason.WRONG_EXCHANGE,
                     "the two ends belong to different exchanges, " + exchange + " and " + roster.exchange() + " ("
                             + roster.name() + "). Check the address, and that both use the same roster.json.");
         }
-        if (!keyIn(roster).verifies(message(exchange, peer, tlsKey), signature)) {
+        var holder = new Holder(peer, keyIn(roster));
+        VerifyingKey signer =
+                peer instanceof Peer.App app ? app.credential().app().keys().signing() : holder.key;
+        if (!signer.verifies(message(exchange, peer, keyEpoch, tlsKey), signature)) {
             throw new TransportException(
                     Reason.UNKNOWN_KEY,
                     "the key presented is not that of " + describe(peer, roster)
                             + ". Check that the key file belongs with the roster or credential.");
         }
+        return holder;
     }
 
     private VerifyingKey keyIn(Roster roster) throws TransportException {
         if (peer instanceof Peer.App app) {
-            if (!app.credential().isValidIn(roster)) {
+            VerifyingKey issuer = app.credential().issuerIn(roster);
+            if (issuer == null) {
                 throw new TransportException(
                         Reason.INVALID_CREDENTIAL,
                         "the credential of app " + app.credential().app().name()
                                 + " was not issued by its member's authority. Ask the member for a new one.");
             }
-            return app.credential().app().keys().signing();
+            return issuer;
         }
         var node = (Peer.Node) peer;
-        if (node.group() >= roster.groups().size()
-                || node.member() >= roster.members().size()) {
+        if (!isIn(roster, node)) {
             throw new TransportException(Reason.UNKNOWN_KEY, "the roster has no such node: " + node);
         }
-        return roster.group(node.group()).node(node.member()).keys().signing();
+        return roster.tenures(node.group(), node.member()).stream()
+                .filter(tenure -> tenure.from() == keyEpoch)
+                .findFirst()
+                .orElseThrow(() -> new TransportException(
+                        Reason.UNKNOWN_KEY,
+                        "the key presented for " + describe(peer, roster) + " claims to be of epoch " + keyEpoch
+                                + ", and the roster of epoch " + roster.epoch() + " has no such key."))
+                .key();
+    }
+
+    private static boolean isIn(Roster roster, Peer.Node node) {
+        return node.group() < roster.groups().size()
+                && node.member() < roster.members().size();
     }
 
     static String describe(Peer peer, Roster roster) {
@@ -82,17 +152,17 @@ record Claim(int version, Digest exchange, Peer peer, Signature signature) imple
         return "app " + app.name() + " of " + roster.memberName(app.member());
     }
 
-    private static byte[] message(Digest exchange, Peer peer, PublicKey tlsKey) {
+    private static byte[] message(Digest exchange, Peer peer, int keyEpoch, PublicKey tlsKey) {
         return Purpose.TLS_KEY.message(
-                exchange, out -> out.u16(VERSION).put(peer).bytes(tlsKey.getEncoded()));
+                exchange, out -> out.u16(VERSION).put(peer).u32(keyEpoch).bytes(tlsKey.getEncoded()));
     }
 
     private static Claim read(ByteReader in) {
-        return new Claim(in.u16(), Digest.read(in), Peer.read(in), Signature.read(in));
+        return new Claim(in.u16(), Digest.read(in), Peer.read(in), in.u32(), Signature.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u16(version).put(exchange).put(peer).put(signature);
+        out.u16(version).put(exchange).put(peer).u32(keyEpoch).put(signature);
     }
 }

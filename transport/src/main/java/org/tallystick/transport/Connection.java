@@ -19,6 +19,7 @@ public final class Connection {
     private volatile Loop loop;
     private volatile long queuedBytes;
     private @Nullable FrameWriter writer;
+    private @Nullable RosterNews news;
     private volatile @Nullable Peer peer;
     private volatile int lane;
     private volatile boolean isOpen;
@@ -102,12 +103,44 @@ public final class Connection {
     }
 
     private void queue(Frame frame) {
+        QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
         if (loop.isCurrentThread()) {
-            enqueue(frame);
+            addAfterNews(frame);
         } else {
-            QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
-            loop.execute(() -> loop.sendQueue.add(writer(), frame));
+            loop.execute(() -> addAfterNews(frame));
         }
+    }
+
+    private void addAfterNews(Frame frame) {
+        if (!news().isDue() || tellNews()) {
+            loop.sendQueue.add(writer(), frame);
+        }
+    }
+
+    /** Returns false if the news is that the other end's key is retired. The connection then closes. */
+    boolean tellNews() {
+        try {
+            news().tell(this);
+            return true;
+        } catch (TransportException retired) {
+            closeFor(retired);
+            return false;
+        }
+    }
+
+    /** For an end that receives. It sends nothing unasked, as the other end may not be reading. */
+    boolean isPeerStillCurrent() {
+        try {
+            news().recheckPeer();
+            return true;
+        } catch (TransportException retired) {
+            closeFor(retired);
+            return false;
+        }
+    }
+
+    RosterNews news() {
+        return Objects.requireNonNull(news);
     }
 
     /** Only on the loop. The connection need not have opened. */
@@ -116,8 +149,9 @@ public final class Connection {
         loop.sendQueue.add(writer(), frame);
     }
 
-    void writeThrough(FrameWriter chosen) {
+    void writeThrough(FrameWriter chosen, RosterNews keeper) {
         writer = chosen;
+        news = keeper;
     }
 
     FrameWriter writer() {
@@ -161,11 +195,15 @@ public final class Connection {
 
     /** Closes at once. Frames still waiting may be lost. */
     public void close() {
+        closeFor(new TransportException(Reason.CLOSED, "closed by this end"));
+    }
+
+    private void closeFor(TransportException cause) {
         isOpen = false;
         Loop present = loop;
         present.execute(() -> {
             present.sendQueue.flush();
-            fail(new TransportException(Reason.CLOSED, "closed by this end"));
+            fail(cause);
         });
     }
 

@@ -3,12 +3,13 @@ package org.tallystick.transport;
 import java.nio.ByteBuffer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
- * What follows the TLS handshake. Each end has by then checked whose key the other holds. The caller sends its lane,
- * and the listener answers with a welcome or the reason for refusing.
+ * What follows the TLS handshake. Each end has by then checked whose key the other holds. The caller sends its lane
+ * and epoch, and the listener answers with the later changes of the roster, then a welcome or the reason for refusing.
  */
 interface Greeting {
     int MAX_FRAME_BYTES = 1024;
@@ -31,16 +32,17 @@ interface Greeting {
     }
 
     /** The side that connects. */
-    record Caller(Roster roster, Peer.Node expected, int lane, ConnectionHandler handler) implements Greeting {
+    record Caller(LatestRoster rosters, Peer.Node expected, int lane, ConnectionHandler handler) implements Greeting {
         @Override
         public void onIdentified(Connection connection, Peer peer) throws TransportException {
+            Roster roster = rosters.get();
             if (!peer.equals(expected)) {
                 throw new TransportException(
                         Reason.WRONG_PEER,
                         Claim.describe(peer, roster) + " answered instead of " + Claim.describe(expected, roster)
                                 + ". Check the addresses in roster.json.");
             }
-            sendAtOnce(connection, out -> out.u8(lane));
+            sendAtOnce(connection, out -> out.u8(lane).u32(roster.epoch()));
         }
 
         @Override
@@ -52,8 +54,9 @@ interface Greeting {
                 String text = in.string(MAX_FRAME_BYTES).replaceAll("[^ -~]", "?");
                 throw new TransportException(
                         reason == Reason.CLOSED ? Reason.UNREACHABLE : reason,
-                        Claim.describe(peer, roster) + " refused the connection: " + text);
+                        Claim.describe(peer, rosters.get()) + " refused the connection: " + text);
             }
+            connection.news().onPeersEpoch(in.u32());
             connection.open(peer, lane, opened -> handler);
         }
 
@@ -70,12 +73,23 @@ interface Greeting {
 
         @Override
         public void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException {
-            int lane = ByteReader.decode(payload, ByteReader::u8);
+            RosterNews news = connection.news();
+            int lane = ByteReader.decode(payload, in -> {
+                int chosen = in.u8();
+                news.onPeersEpoch(in.u32());
+                return chosen;
+            });
+            if (!news.isPeerCurrent()) {
+                news.tell(connection);
+            }
             acceptor.check(peer, lane);
             listener.admit(connection);
             connection.moveTo(acceptor.loopFor(peer, lane, connection.loop()), () -> {
-                sendAtOnce(connection, out -> out.bool(true));
-                connection.open(peer, lane, acceptor::accept);
+                int epoch = news.roster().epoch();
+                if (connection.tellNews()) {
+                    sendAtOnce(connection, out -> out.bool(true).u32(epoch));
+                    connection.open(peer, lane, acceptor::accept);
+                }
             });
         }
 

@@ -3,44 +3,52 @@ package org.tallystick.transport;
 import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 
 /** Who this end is, and the roster by which it judges the other end. Make one for each app or node, and keep it. */
 public final class Identity {
-    private volatile Roster roster;
+    private final LatestRoster rosters;
     private final Peer self;
     private final SigningKey key;
     private @Nullable X509Certificate certificate;
 
-    private Identity(Roster roster, Peer self, SigningKey key) {
-        this.roster = roster;
+    private Identity(LatestRoster rosters, Peer self, SigningKey key) {
+        this.rosters = rosters;
         this.self = self;
         this.key = key;
     }
 
     public static Identity ofNode(Roster roster, int group, int member, SigningKey key) {
-        return new Identity(roster, new Peer.Node(group, member), key);
+        return ofNode(new LatestRoster(roster), group, member, key);
+    }
+
+    /** Its connections tell {@code rosters} of each change that they hear of. */
+    public static Identity ofNode(LatestRoster rosters, int group, int member, SigningKey key) {
+        return new Identity(rosters, new Peer.Node(group, member), key);
     }
 
     public static Identity ofApp(Roster roster, Credential credential, SigningKey key) {
-        return new Identity(roster, new Peer.App(credential), key);
+        return new Identity(new LatestRoster(roster), new Peer.App(credential), key);
     }
 
     public Roster roster() {
-        return roster;
+        return rosters.get();
     }
 
-    /** From now on this end also knows the nodes of the groups that have been added. */
-    public synchronized void learn(Roster grown) {
-        if (grown.groups().size() > roster.groups().size()) {
-            roster = grown;
-        }
+    LatestRoster rosters() {
+        return rosters;
+    }
+
+    /** From now on this end also knows that roster's groups, and its changes if it has their proofs. */
+    public void learn(Roster other) {
+        rosters.learn(other);
     }
 
     synchronized X509Certificate certificate() {
         if (certificate == null) {
-            certificate = TlsKey.certify(Claim.sign(roster, self, key, TlsKey.publicKey()));
+            certificate = TlsKey.certify(Claim.sign(roster(), self, key, TlsKey.publicKey()));
         }
         return certificate;
     }

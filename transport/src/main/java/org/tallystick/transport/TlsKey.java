@@ -66,6 +66,10 @@ final class TlsKey {
 
     /** Returns who the certificate's key belongs to. */
     static Peer verify(X509Certificate certificate, Roster roster) throws TransportException {
+        return Claim.verify(claimIn(certificate), certificate.getPublicKey(), roster);
+    }
+
+    static byte[] claimIn(X509Certificate certificate) throws TransportException {
         byte[] extension = certificate.getExtensionValue(CLAIM_OID);
         if (extension == null) {
             throw new TransportException(Reason.UNKNOWN_KEY, "the certificate is not a Tallystick node's or app's");
@@ -79,7 +83,7 @@ final class TlsKey {
         } catch (RuntimeException e) {
             throw new TransportException(Reason.MALFORMED, "the certificate's identity cannot be read", e);
         }
-        return Claim.verify(claim, certificate.getPublicKey(), roster);
+        return claim;
     }
 
     private static KeyPair generate() {

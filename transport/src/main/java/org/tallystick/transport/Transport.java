@@ -124,7 +124,7 @@ public final class Transport implements AutoCloseable {
             int lane,
             LinkLimits limits,
             ConnectionHandler handler) {
-        var greeting = new Greeting.Caller(self.roster(), node, lane, handler);
+        var greeting = new Greeting.Caller(self.rosters(), node, lane, handler);
         return connect(loop, self.certificate(), address, limits, greeting);
     }
 
@@ -150,7 +150,7 @@ public final class Transport implements AutoCloseable {
             new ChannelDriver(
                             connection,
                             engine,
-                            new Opening(greeting.roster(), greeting, unlimited, () -> tls.forget(engine)))
+                            new Opening(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
             Resolver.resolve(
                     address,
@@ -190,7 +190,7 @@ public final class Transport implements AutoCloseable {
                         new ChannelDriver(
                                         connection,
                                         context.newEngine(channel.alloc()),
-                                        new Opening(self.roster(), greeting, frameBudgets, () -> {}))
+                                        new Opening(self.rosters(), greeting, frameBudgets, () -> {}))
                                 .start();
                     }
                 })

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.TestExchange.End;
 import org.tallystick.transport.TestExchange.Server;
@@ -141,7 +142,7 @@ class IdentityTest {
                 TlsKey.certify(claim),
                 server.address(),
                 LinkLimits.CLIENT,
-                new Greeting.Caller(roster, NODE, 0, end));
+                new Greeting.Caller(new LatestRoster(roster), NODE, 0, end));
         return end;
     }
 }

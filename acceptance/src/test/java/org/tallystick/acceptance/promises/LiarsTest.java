@@ -149,6 +149,6 @@ class LiarsTest {
                 rival,
                 new Member(
                         roster.memberName(rival), roster.members().get(victim).authority()));
-        return new Roster(roster.exchange(), roster.name(), roster.epoch(), members, roster.groups());
+        return new Roster(roster.exchange(), roster.name(), members, roster.groups());
     }
 }

@@ -34,7 +34,7 @@ final class Context {
 
     final int home;
 
-    // Both are replaced when the governance log adds a group.
+    // Both are replaced when a group is added or a seat changes.
     Roster roster;
     Verifier verifier;
     long wallMillis;
@@ -65,10 +65,23 @@ final class Context {
 
     void learn(Roster grown) {
         if (grown.groups().size() > roster.groups().size()) {
-            roster = grown;
-            verifier = new Verifier(grown, proofs, this::mayHost);
-            network.rosterGrew(grown);
+            adopt(grown);
+            network.rosterGrew(roster);
         }
+    }
+
+    /** Call it before judging a message. */
+    void refreshRoster() {
+        Roster latest = network.latest(roster);
+        if (latest.epoch() > roster.epoch()) {
+            adopt(latest);
+            tagKeysByGroup.clear();
+        }
+    }
+
+    private void adopt(Roster other) {
+        roster = roster.mergedWith(other);
+        verifier = new Verifier(roster, proofs, this::mayHost);
     }
 
     /** From now on, only the groups that host the topic can certify its batches. */

@@ -83,7 +83,9 @@ final class Crowding {
                 context.verifier.verify(group, report);
             }
         } catch (InvalidProofException e) {
-            context.agenda.later(() -> from.onMalformed(String.valueOf(e.getMessage())));
+            if (!e.isOutdated()) {
+                context.agenda.later(() -> from.onMalformed(String.valueOf(e.getMessage())));
+            }
             return false;
         }
         provenExtraMicros = extraMicros;

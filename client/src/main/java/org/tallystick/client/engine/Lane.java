@@ -18,6 +18,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
@@ -360,6 +361,7 @@ final class Lane extends Line.Item<Lane> {
                 message.record,
                 path,
                 proof,
-                outcomes.charterOf(proof.batch().header().group()));
+                outcomes.roster().charterOf(proof.batch().header().group()),
+                EpochProof.chainOf(outcomes.roster()));
     }
 }

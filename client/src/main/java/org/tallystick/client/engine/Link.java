@@ -114,6 +114,7 @@ final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = context.now();
+        context.refreshRoster();
         try {
             if (message instanceof ToClient.StandingIs news) {
                 if (standing != null && standing != news.standing()) {
@@ -139,7 +140,7 @@ final class Link implements Network.Receiver {
                 question.answer.accept(message);
             }
         } catch (InvalidProofException e) {
-            onMalformed(String.valueOf(e.getMessage()));
+            fail(e.isOutdated() ? Reason.STALE : Reason.LYING, String.valueOf(e.getMessage()));
         }
     }
 

@@ -15,10 +15,13 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Propose;
 import org.tallystick.ledger.governance.Prospect;
 import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 /** Carries members' signed proposals and votes to the governance log, and reads it. */
 public final class Motions {
@@ -71,6 +74,23 @@ public final class Motions {
                 catalog -> catalog.decisions().objectionTo(vote));
     }
 
+    /** Completes with the roster of the new epoch, also if somebody else has enacted this very change. */
+    public CompletableFuture<Roster> enact(Enactment record) {
+        SeatChange change = record.change();
+        return submit(
+                record,
+                "enactment",
+                catalog -> Optional.of(catalog.roster())
+                        .filter(roster -> roster.epoch() >= change.epoch()
+                                && roster.lineage()
+                                        .amendments()
+                                        .get(change.epoch() - 1)
+                                        .change()
+                                        .equals(change))
+                        .map(context.roster::mergedWith),
+                catalog -> record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
+    }
+
     private static boolean isLastWord(Vote vote, Decision decision) {
         return decision.voices().stream()
                 .map(Decision.Voice::vote)
@@ -80,12 +100,12 @@ public final class Motions {
     }
 
     /** Looks first, because a pointless record would stay in the log for every client to replay. */
-    private CompletableFuture<Decision> submit(
+    private <T> CompletableFuture<T> submit(
             Encodable record,
             String kind,
-            Function<Catalog, Optional<Decision>> outcome,
+            Function<Catalog, Optional<T>> outcome,
             Function<Catalog, @Nullable String> objection) {
-        var result = new CompletableFuture<Decision>();
+        var result = new CompletableFuture<T>();
         Consumer<Catalog> conclude = catalog -> outcome.apply(catalog)
                 .ifPresentOrElse(
                         result::complete,

@@ -9,6 +9,11 @@ public interface Network {
     /** Starts to connect. The engine sends nothing until the node's first message arrives. */
     Connection connect(int group, int member, Receiver receiver);
 
+    /** A later roster if a connection has brought proof of one. It has before any message that rests on it. */
+    default Roster latest(Roster known) {
+        return known;
+    }
+
     /** The governance log has added groups, which the engine may now connect to. */
     default void rosterGrew(Roster roster) {}
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
 
 /** Tells the application, once, what became of each of a publisher's messages. */
 final class Outcomes {
@@ -47,10 +47,9 @@ final class Outcomes {
         suspectedCause = cause;
     }
 
-    /** For a receipt from this group. */
-    @Nullable
-    Charter charterOf(int group) {
-        return context.roster.charterOf(group);
+    /** For a receipt, which carries what the founding roster lacks. */
+    Roster roster() {
+        return context.roster;
     }
 
     void acknowledge(Pending message, Receipt receipt) {

@@ -18,6 +18,7 @@ import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicFounding;
@@ -280,7 +281,7 @@ final class Topics {
     void submit(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         // A slice holds each record with its length.
         int maxBytes = Catalog.averageBytesFor(context.identity.credential().app()) - Integer.BYTES;
-        if (!(command instanceof AddGroup) && command.encode().length > maxBytes) {
+        if (!(command instanceof AddGroup || command instanceof Enactment) && command.encode().length > maxBytes) {
             result.completeExceptionally(new ClientException(
                     Failure.TOO_LARGE,
                     "Nothing was sent: this app may log governance commands of " + maxBytes

@@ -9,14 +9,16 @@ import org.tallystick.ledger.log.Submission;
 public final class Authentic implements Verdict {
     private final Publishers checker;
     private final Submission submission;
+    private final int epoch;
     private final boolean isTagged;
     private boolean isSigned;
 
-    Authentic(Publishers checker, Submission submission, boolean isSigned) {
-        this(checker, submission, !isSigned, isSigned);
+    Authentic(Publishers checker, Submission submission, int epoch, boolean isSigned) {
+        this(checker, submission, epoch, !isSigned, isSigned);
     }
 
-    Authentic(Publishers checker, Submission submission, boolean isTagged, boolean isSigned) {
+    Authentic(Publishers checker, Submission submission, int epoch, boolean isTagged, boolean isSigned) {
+        this.epoch = epoch;
         this.isTagged = isTagged;
         this.checker = checker;
         this.submission = submission;
@@ -41,6 +43,11 @@ public final class Authentic implements Verdict {
     public boolean restsOnSuspectTag() {
         return !isSigned
                 && checker.suspects(submission.header().publisher().app().member());
+    }
+
+    /** True if the roster has voided its credential since it was checked. */
+    public boolean isVoidIn(int presentEpoch) {
+        return epoch < presentEpoch && checker.isVoid(submission);
     }
 
     /** Checks the signature now if need be, unless its member's apps have had their few checks for the moment. */

@@ -5,19 +5,23 @@ import java.util.BitSet;
 import java.util.List;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.Roster;
 
 /** A peer's message that has passed every check that needs no state. Only the {@link Inspector} makes one. */
 public final class Inspected {
     private final int sender;
     private final PeerMessage message;
+    private final Roster roster;
 
     // The inspector fills these in before it hands the object on.
     BitSet admitted = new BitSet(0);
     List<Authentic> slices = List.of();
     boolean isProofOfMalice;
+    List<Integer> keysThrough = List.of();
     private final List<Doubt> doubts = new ArrayList<>(0);
 
-    Inspected(int sender, PeerMessage message) {
+    Inspected(int sender, PeerMessage message, Roster roster) {
+        this.roster = roster;
         this.sender = sender;
         this.message = message;
     }
@@ -28,6 +32,16 @@ public final class Inspected {
 
     public PeerMessage message() {
         return message;
+    }
+
+    /** The one that it was judged by. */
+    public Roster roster() {
+        return roster;
+    }
+
+    /** For each new view, or for a lock chain: the last epoch in which none of the keys behind it was retired. */
+    public int keysThrough(int index) {
+        return keysThrough.get(index);
     }
 
     /** For a proposal: the entries whose slices all come from their publishers. */

@@ -2,10 +2,12 @@ package org.tallystick.consensus.inspect;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Tenure;
 
 /**
  * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this
@@ -50,17 +54,51 @@ import org.tallystick.ledger.proof.WaitReport;
 public final class Inspector {
 
     private final Seat seat;
-    private final Verifier verifier;
+    private final Supplier<Roster> rosters;
+    private final ProofCache proofs;
+    private volatile Verifier latest;
     private final KnownApps apps;
     private final Publishers publishers;
     private final LongAdder envelopeChecks = new LongAdder();
 
     /** @param clockMicros monotonic */
-    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
+    public Inspector(
+            Seat seat,
+            Supplier<Roster> rosters,
+            AgreementSecret secret,
+            SignatureCache signatures,
+            LongSupplier clockMicros) {
         this.seat = seat;
-        this.verifier = new Verifier(seat.roster(), new ProofCache(signatures), (group, _) -> group == seat.groupId());
-        this.apps = new KnownApps(seat, secret);
-        this.publishers = new Publishers(seat, apps, clockMicros);
+        this.rosters = rosters;
+        this.proofs = new ProofCache(signatures);
+        this.latest = verifierFor(rosters.get());
+        this.apps = new KnownApps(rosters, secret);
+        this.publishers = new Publishers(seat, rosters, apps, clockMicros);
+    }
+
+    /** For a roster that never changes. */
+    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
+        this(seat, seat::roster, secret, signatures, clockMicros);
+    }
+
+    /** The latest that this node has proof of. */
+    public Roster roster() {
+        return rosters.get();
+    }
+
+    /** Take it once for each message, before any other check. A lost race only makes it again. */
+    private Verifier verifier() {
+        Roster roster = rosters.get();
+        Verifier verifier = latest;
+        if (verifier.roster().epoch() != roster.epoch()) {
+            verifier = verifierFor(roster);
+            latest = verifier;
+        }
+        return verifier;
+    }
+
+    private Verifier verifierFor(Roster roster) {
+        return new Verifier(roster, proofs, (group, _) -> group == seat.groupId());
     }
 
     /** Checks a local client's slice. */
@@ -70,12 +108,13 @@ public final class Inspector {
 
     /** Checks a message from {@code sender}, whom the link has authenticated. */
     public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
-        return inspect(sender, message, publishers.tagsSuffice(message));
+        return inspect(verifier(), sender, message, publishers.tagsSuffice(message));
     }
 
     /** The same, but null if that would take public-key work on publishers, of which one message can hold thousands. */
     public @Nullable Inspected inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
-        return publishers.tagsSuffice(message) ? inspect(sender, message, true) : null;
+        Verifier verifier = verifier();
+        return publishers.tagsSuffice(message) ? inspect(verifier, sender, message, true) : null;
     }
 
     /** Checks what a node of the parent group has sent. Only the governance log is taken from there. */
@@ -85,37 +124,35 @@ public final class Inspector {
                 || !reply.starts().isEmpty()) {
             throw new InvalidProofException("it is not an answer about the governance log");
         }
+        Verifier verifier = verifier();
         for (CertifiedRange range : reply.ranges()) {
             check(range.partition() == Catalog.GOVERNANCE_PARTITION, "the batches are of another partition");
             verifier.verify(range);
         }
-        return new Inspected(member, reply);
+        return new Inspected(member, reply, verifier.roster());
     }
 
-    private Inspected inspect(int sender, PeerMessage message, boolean tagsSuffice) throws InvalidProofException {
+    private Inspected inspect(Verifier verifier, int sender, PeerMessage message, boolean tagsSuffice)
+            throws InvalidProofException {
         check(sender != seat.member(), "a message claims to come from this node");
-        var result = new Inspected(sender, message);
+        var result = new Inspected(sender, message, verifier.roster());
         switch (message) {
             case Proposal proposal -> result.admitted = admittedEntries(proposal, tagsSuffice, result);
-            case Envelope envelope -> {
-                check(envelope.signer() == sender, "an envelope is another member's");
-                envelopeChecks.increment();
-                verifier.verifyEnvelope(
-                        seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
-            }
+            case Envelope envelope -> verifyEnvelope(verifier, sender, envelope);
             case Relay relay -> publishers.inspect(relay, tagsSuffice, result);
             case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
             case Waiting(WaitReport report) -> {
                 check(report.signer() == sender, "a report of a wait is another member's");
                 verifier.verify(seat.groupId(), report);
             }
-            case Heartbeat heartbeat -> verifySurvey(heartbeat.survey());
+            case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey());
             case NewViews views -> {
+                result.keysThrough = new ArrayList<>(views.views().size());
                 for (NewView view : views.views()) {
-                    verifyNewView(sender, view);
+                    result.keysThrough.add(verifyNewView(verifier, sender, view));
                 }
             }
-            case LockChain chain -> verifyLockChain(chain);
+            case LockChain chain -> result.keysThrough = List.of(verifyLockChain(verifier, chain));
             case HistoryReply reply -> {
                 for (CertifiedRange range : reply.ranges()) {
                     verifier.verify(range);
@@ -160,7 +197,7 @@ public final class Inspector {
                     "a proposal is not its leader's");
             check(
                     header.group() == seat.groupId()
-                            && header.epoch() == seat.roster().epoch(),
+                            && header.epoch() == result.roster().lineage().epochAt(header.governanceHeight()),
                     "a batch is for another group or epoch");
             if (!entry.admissions().isEmpty()) {
                 check(entry.admissions().size() == entry.batch().slices().size(), "a batch lacks admissions");
@@ -170,11 +207,27 @@ public final class Inspector {
         return admitted;
     }
 
-    private void verifySurvey(Heartbeat.@Nullable Survey survey) throws InvalidProofException {
+    private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {
+        check(envelope.signer() == sender, "an envelope is another member's");
+        envelopeChecks.increment();
+        Tenure key = verifier.verifyEnvelope(
+                seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
+        if (!key.isCurrent()) {
+            throw InvalidProofException.outdated("an envelope is signed with a retired key");
+        }
+        for (Statement statement : envelope.statements()) {
+            check(
+                    !(statement instanceof Statement.Progress progress) || progress.suits(key),
+                    "a counter is out of its key's range");
+        }
+    }
+
+    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey) throws InvalidProofException {
         Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();
         if (lastSeen != null) {
             check(lastSeen.signer() == seat.member(), "a survey shows another member's counter");
-            verifier.verifyEndorsement(seat.groupId(), lastSeen.statement(), lastSeen.endorsement());
+            Tenure key = verifier.verifyEndorsement(seat.groupId(), lastSeen.statement(), lastSeen.endorsement());
+            check(lastSeen.statement().suits(key), "a counter is out of its key's range");
         }
     }
 
@@ -182,7 +235,7 @@ public final class Inspector {
      * Whatever was committed in an earlier view is locked by a quorum, and so by an honest member among any quorum of
      * reports. A real lock that none of the reports outranks therefore extends it.
      */
-    private void verifyNewView(int sender, NewView start) throws InvalidProofException {
+    private int verifyNewView(Verifier verifier, int sender, NewView start) throws InvalidProofException {
         Leaf base = start.base();
         check(
                 Succession.leader(start.partition(), start.view(), seat.size()) == sender,
@@ -191,6 +244,7 @@ public final class Inspector {
         check(start.reports().size() >= seat.quorum(), "a new view has too few reports");
         var signers = new BitSet();
         int vouching = 0;
+        int keysThrough = verifier.roster().epoch();
         for (Signed<Statement.Report> signed : start.reports()) {
             Statement.Report report = signed.statement();
             check(!signers.get(signed.signer()), "a member is counted twice");
@@ -199,7 +253,8 @@ public final class Inspector {
                     report.view() == start.view() && report.partition() == start.partition(),
                     "a report is for another view");
             check(!report.lock().outranks(base), "a new view ignores a lock");
-            verifier.verifyEndorsement(seat.groupId(), report, signed.endorsement());
+            Tenure key = verifier.verifyEndorsement(seat.groupId(), report, signed.endorsement());
+            keysThrough = Math.min(keysThrough, key.through());
             vouching += report.lock().equals(base) ? 1 : 0;
         }
         if (vouching <= seat.maxFaulty()) {
@@ -207,17 +262,18 @@ public final class Inspector {
             if (proof == null || !proof.leaf().equals(base)) {
                 throw new InvalidProofException("a new view does not prove its base");
             }
-            verifier.verifyQuorum(seat.groupId(), proof);
+            keysThrough = Math.min(keysThrough, verifier.verifyQuorum(seat.groupId(), proof));
         }
+        return keysThrough;
     }
 
-    private void verifyLockChain(LockChain chain) throws InvalidProofException {
+    private int verifyLockChain(Verifier verifier, LockChain chain) throws InvalidProofException {
         List<Batch> batches = chain.batches();
         Verifier.verifyLinks(batches);
         check(
                 batches.isEmpty()
                         || batches.getLast().hash().equals(chain.proof().leaf().batchHash()),
                 "the batches do not lead to the lock");
-        verifier.verifyQuorum(seat.groupId(), chain.proof());
+        return verifier.verifyQuorum(seat.groupId(), chain.proof());
     }
 }

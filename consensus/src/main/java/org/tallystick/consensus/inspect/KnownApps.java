@@ -3,8 +3,8 @@ package org.tallystick.consensus.inspect;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
@@ -13,6 +13,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * The apps whose credentials this node has checked, with their keys. A new one costs a signature check and a key
@@ -29,7 +30,13 @@ final class KnownApps {
         /** Null if the app's key is one that would make the shared secret public. */
         private final @Nullable TagKey tagKey;
 
-        private App(int issuer, VerifyingKey key, @Nullable TagKey tagKey) {
+        private final VerifyingKey authority;
+
+        /** An epoch in which that key's credentials were found to count. A lost update only costs a second look. */
+        private int validIn = -1;
+
+        private App(int issuer, VerifyingKey authority, VerifyingKey key, @Nullable TagKey tagKey) {
+            this.authority = authority;
             this.issuer = issuer;
             this.key = key;
             this.tagKey = tagKey;
@@ -42,7 +49,7 @@ final class KnownApps {
 
     private record Recent(PublisherId publisher, Signature issuerSignature, App app) {}
 
-    private final Seat seat;
+    private final Supplier<Roster> rosters;
     private final AgreementSecret secret;
     private final LongAdder checks = new LongAdder();
 
@@ -54,8 +61,8 @@ final class KnownApps {
             .executor(Runnable::run)
             .build();
 
-    KnownApps(Seat seat, AgreementSecret secret) {
-        this.seat = seat;
+    KnownApps(Supplier<Roster> rosters, AgreementSecret secret) {
+        this.rosters = rosters;
         this.secret = secret;
     }
 
@@ -63,7 +70,19 @@ final class KnownApps {
         return checks.sum();
     }
 
-    /** Null if the credential is not valid. */
+    /** True if the key that issued its credential has been retired with all that it issued. */
+    boolean isVoid(App app) {
+        Roster roster = rosters.get();
+        if (app.validIn != roster.epoch()) {
+            if (!roster.lineage().issuersOf(app.issuer).contains(app.authority)) {
+                return true;
+            }
+            app.validIn = roster.epoch();
+        }
+        return false;
+    }
+
+    /** Null if no authority of its seat ever issued the credential. */
     @Nullable
     App find(PublisherId publisher, Admission admission) {
         App app = remembered(publisher, admission);
@@ -92,15 +111,17 @@ final class KnownApps {
 
     private @Nullable App check(Credential credential) {
         checks.increment();
-        if (!credential.isValidIn(seat.roster())) {
+        Roster roster = rosters.get();
+        VerifyingKey authority = credential.issuerIn(roster);
+        if (authority == null) {
             return null;
         }
         var id = credential.app();
         var app = new App(
                 id.member(),
+                authority,
                 id.keys().signing(),
-                secret.agree(id.keys().agreement(), seat.roster().exchange(), id)
-                        .orElse(null));
+                secret.agree(id.keys().agreement(), roster.exchange(), id).orElse(null));
         byCredential.put(credential, app);
         return app;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.tallystick.consensus.Pacer;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.KnownApps.App;
@@ -24,6 +25,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * Decides whether a slice comes from its publisher: by this node's tag if that will do, and else by the signature. Only
@@ -43,6 +45,7 @@ final class Publishers {
     private static final int LATE_CHECKS_PER_SECOND = 50;
 
     private final Seat seat;
+    private final Supplier<Roster> rosters;
     private final KnownApps apps;
     private final LongSupplier clockMicros;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
@@ -52,9 +55,10 @@ final class Publishers {
     private final AtomicLongArray suspectedUntil;
     private final LongAdder signatureChecks = new LongAdder();
 
-    Publishers(Seat seat, KnownApps apps, LongSupplier clockMicros) {
+    Publishers(Seat seat, Supplier<Roster> rosters, KnownApps apps, LongSupplier clockMicros) {
         this.seat = seat;
         this.apps = apps;
+        this.rosters = rosters;
         this.clockMicros = clockMicros;
         untaggedByIssuer = Pacer.several(seat.size(), 1_000_000 / UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND);
         lateChecksByIssuer = Pacer.several(seat.size(), 1_000_000 / LATE_CHECKS_PER_SECOND, LATE_CHECKS_PER_SECOND / 2);
@@ -70,15 +74,16 @@ final class Publishers {
 
     /** The connection has shown that the app itself is sending this. */
     Verdict fromClient(Submission submission, boolean topicChecksSignatures) {
+        int epoch = rosters.get().epoch();
         Slice slice = submission.slice();
         Admission admission = submission.admission();
         App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
-        if (app == null) {
+        if (app == null || apps.isVoid(app)) {
             return Verdict.Declined.NOT_AUTHENTIC;
         }
         boolean isTagged = app.hasTagged(slice.digest(), admission, seat.member());
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
-            return new Authentic(this, submission, false);
+            return new Authentic(this, submission, epoch, false);
         }
         if (!isTagged && !trySpend(untaggedByIssuer[app.issuer])) {
             return Verdict.Declined.UNCHECKED;
@@ -89,7 +94,7 @@ final class Publishers {
         }
         // Without tags, every other replica has to check the signature too.
         return new Authentic(
-                this, topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, true);
+                this, topicChecksSignatures ? new Submission(slice, admission.withoutTags()) : submission, epoch, true);
     }
 
     /** True if every slice is vouched for by its tag, and nothing in the message calls for a publisher's signature. */
@@ -106,6 +111,7 @@ final class Publishers {
         for (Submission submission : relay.submissions()) {
             App app = apps.remembered(submission.header().publisher(), submission.admission());
             if (app == null
+                    || apps.isVoid(app)
                     || suspects(app.issuer)
                     || !isVouchedByTag(app, submission.slice(), submission.admission())) {
                 return false;
@@ -121,7 +127,7 @@ final class Publishers {
             for (int i = 0; i < count; i++) {
                 Admission admission = entry.admissions().get(i);
                 App app = apps.remembered(slices.get(i).header().publisher(), admission);
-                if (app == null || !isVouchedByTag(app, slices.get(i), admission)) {
+                if (app == null || apps.isVoid(app) || !isVouchedByTag(app, slices.get(i), admission)) {
                     return false;
                 }
             }
@@ -131,19 +137,23 @@ final class Publishers {
 
     /** A late slice may get a leader blamed, so it must be one that every honest member would accept. */
     void inspect(Relay relay, boolean tagsSuffice, Inspected result) throws InvalidProofException {
+        int epoch = result.roster().epoch();
         var slices = new ArrayList<Authentic>(relay.submissions().size());
         for (Submission submission : relay.submissions()) {
             if (tagsSuffice) {
-                slices.add(new Authentic(this, submission, false));
+                slices.add(new Authentic(this, submission, epoch, false));
                 continue;
             }
             Slice slice = submission.slice();
             App app = appOf(slice, submission.admission());
+            if (apps.isVoid(app)) {
+                continue;
+            }
             boolean isTagged = isVouchedByTag(app, slice, submission.admission());
             if (isTagged && !relay.isLate() && !suspects(app.issuer)) {
-                slices.add(new Authentic(this, submission, false));
+                slices.add(new Authentic(this, submission, epoch, false));
             } else if (isSignedOrDoubt(app, slice, submission.admission(), result)) {
-                slices.add(new Authentic(this, submission, isTagged, true));
+                slices.add(new Authentic(this, submission, epoch, isTagged, true));
             }
         }
         result.slices = slices;
@@ -157,7 +167,8 @@ final class Publishers {
             Slice slice = slices.get(i);
             Admission admission = entry.admissions().get(i);
             App app = appOf(slice, admission);
-            if (!isVouchedByTag(app, slice, admission) && !isSignedOrDoubt(app, slice, admission, result)) {
+            if (apps.isVoid(app)
+                    || (!isVouchedByTag(app, slice, admission) && !isSignedOrDoubt(app, slice, admission, result))) {
                 return false;
             }
         }
@@ -174,12 +185,17 @@ final class Publishers {
             throw new InvalidProofException("a doubted slice has no valid credential");
         }
         Digest slice = Slice.digestOf(doubt.header(), doubt.authorship());
-        if (suspects(app.issuer) || !app.hasTagged(slice, doubt.admission(), seat.member())) {
+        if (apps.isVoid(app) || suspects(app.issuer) || !app.hasTagged(slice, doubt.admission(), seat.member())) {
             return false;
         }
         check(!isSigned(app, doubt.header(), doubt.authorship()), "a doubted slice is well signed");
         suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
         return true;
+    }
+
+    boolean isVoid(Submission submission) {
+        App app = apps.find(submission.header().publisher(), submission.admission());
+        return app == null || apps.isVoid(app);
     }
 
     /** For a slice that was taken on its tag. */
@@ -241,6 +257,6 @@ final class Publishers {
     }
 
     private boolean isOversizedCommand(Slice slice) {
-        return isGovernance(slice) && Catalog.isTooLong(slice, seat.roster());
+        return isGovernance(slice) && Catalog.isTooLong(slice, rosters.get());
     }
 }

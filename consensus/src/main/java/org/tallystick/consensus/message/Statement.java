@@ -10,6 +10,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Tenure;
 
 /** Something a node says only once its disk backs it, inside a signed {@link Envelope}. */
 public sealed interface Statement extends Encodable {
@@ -58,6 +59,19 @@ public sealed interface Statement extends Encodable {
 
     /** Opens every envelope. Peers keep the highest, so that they can show a node that its disk is an old one. */
     record Progress(long counter, long boot) implements Statement {
+        /** Each key of a node has a range of counters above the last one's, so a retired key can show nothing against a later. */
+        private static final int RANGE_BITS = 52;
+
+        private static final long LATEST_MILLIS = (1L << RANGE_BITS) / 1024;
+
+        public static long counterAt(int keyEpoch, long wallMillis) {
+            return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
+        }
+
+        public boolean suits(Tenure key) {
+            return counter >> RANGE_BITS <= key.from();
+        }
+
         @Override
         public void write(ByteWriter out) {
             out.u8(5).i64(counter).i64(boot);

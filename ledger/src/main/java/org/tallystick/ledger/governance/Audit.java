@@ -12,23 +12,23 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * Checks a whole governance log with nothing but the founding roster: the chain, the certificates, who logged each record,
+ * Checks a whole governance log with nothing but the roster and the proofs of its changes: the chain, the certificates, who logged each record,
  * and every member's vote. It cannot show that the log has no more; for that, compare the head with other members.
  */
 public record Audit(Catalog catalog, int records, List<Ignored> ignored) {
     /** A record without effect. */
     public record Ignored(long height, AppId loggedBy, String objection) {}
 
-    public static Audit of(Roster founding, List<CertifiedRange> history) throws InvalidProofException {
-        var catalog = new Catalog(founding);
+    public static Audit of(Roster roster, List<CertifiedRange> history) throws InvalidProofException {
+        var catalog = new Catalog(roster);
         var ignored = new ArrayList<Ignored>();
         var signatures = new SignatureCache(64);
         int records = 0;
         for (CertifiedRange range : history) {
-            new Verifier(catalog.roster(), signatures).verifyAfter(catalog.head(), range);
+            new Verifier(roster, signatures).verifyAfter(catalog.head(), range);
             for (Batch batch : range.batches()) {
                 for (Slice slice : batch.slices()) {
-                    byte[] message = slice.authorship().signedMessage(founding.exchange(), slice.header());
+                    byte[] message = slice.authorship().signedMessage(roster.exchange(), slice.header());
                     InvalidProofException.check(
                             slice.header()
                                     .publisher()

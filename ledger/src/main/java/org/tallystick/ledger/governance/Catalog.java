@@ -63,7 +63,7 @@ public final class Catalog {
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
             for (byte[] record : slice.records().toList()) {
-                String objection = apply(record, app);
+                String objection = Enactment.isTypeOf(record) ? enact(batch) : apply(record, app);
                 if (objection != null) {
                     ignored.accept(app, objection);
                 }
@@ -94,16 +94,17 @@ public final class Catalog {
     }
 
     /**
-     * The log is kept for ever, so a slice's records must be short. One of them may be long if every member has signed it.
+     * The log is kept for ever, so a slice's records must be short. One of them may be long if the members have signed it.
      */
     public static boolean isTooLong(Slice slice, Roster roster) {
         int average = averageBytesFor(slice.header().publisher().app());
         long excess = slice.records().sizeBytes() - (long) slice.records().count() * average;
         return excess > 0
                 && slice.records().toList().stream()
-                        .filter(record -> AddGroup.isTypeOf(record) && record.length >= excess)
+                        .filter(record ->
+                                (AddGroup.isTypeOf(record) || Enactment.isTypeOf(record)) && record.length >= excess)
                         .findFirst()
-                        .filter(record -> isSignedCharter(record, roster))
+                        .filter(record -> isSignedByMembers(record, roster))
                         .isEmpty();
     }
 
@@ -112,17 +113,33 @@ public final class Catalog {
         return Courier.is(app) ? Courier.MAX_COMMAND_BYTES : MAX_COMMAND_BYTES;
     }
 
-    private static boolean isSignedCharter(byte[] record, Roster roster) {
+    private static boolean isSignedByMembers(byte[] record, Roster roster) {
         try {
-            return ByteReader.decode(record, AddGroup::read).charter().isSignedByAllOf(roster);
+            return AddGroup.isTypeOf(record)
+                    ? ByteReader.decode(record, AddGroup::read).charter().wasSignedByAllOf(roster)
+                    : ByteReader.decode(record, Enactment::read).isApprovedIn(roster);
         } catch (MalformedException e) {
             return false;
         }
     }
 
+    private @Nullable String enact(Batch batch) {
+        try {
+            setRoster(Enactment.apply(batch, roster, null));
+            revisedAtHeight = head.height();
+            return null;
+        } catch (MalformedException e) {
+            return e.getMessage();
+        }
+    }
+
     private @Nullable String add(AddGroup command) {
         try {
-            setRoster(roster.with(command.charter()));
+            Roster grown = roster.with(command.charter());
+            MalformedException.require(
+                    roster.epoch() == 0 || command.charter().isSignedByAllOf(roster),
+                    "the charter is signed with a retired key");
+            setRoster(grown);
             return null;
         } catch (MalformedException e) {
             return e.getMessage();
@@ -135,7 +152,7 @@ public final class Catalog {
         return effect.objection();
     }
 
-    /** The founding roster, with the groups that the log has added so far. */
+    /** The founding roster, with the groups and the changes that the log has added so far. */
     public Roster roster() {
         return roster;
     }
@@ -156,7 +173,7 @@ public final class Catalog {
         return decisions;
     }
 
-    /** The last height that changed an existing topic or revoked a credential. */
+    /** The last height that changed an existing topic or the roster, or revoked a credential. */
     public long revisedAtHeight() {
         return revisedAtHeight;
     }

@@ -6,7 +6,15 @@ import org.tallystick.ledger.codec.MalformedException;
 
 /** One thing that a {@link Motion} asks for. It states the result, not a step, so what was approved is what applies. */
 public sealed interface Change extends Encodable
-        permits CreateTopic, DeleteTopic, SetAccess, SetRetention, SetLimit, SetAppRate, SetCreators, Revoke {
+        permits ChangeSeat,
+                CreateTopic,
+                DeleteTopic,
+                SetAccess,
+                SetRetention,
+                SetLimit,
+                SetAppRate,
+                SetCreators,
+                Revoke {
 
     /** What it changes. A motion has one change for each subject, so its changes can be judged one by one. */
     String subject();
@@ -24,6 +32,7 @@ public sealed interface Change extends Encodable
             case SetAppRate.TYPE -> SetAppRate.read(in);
             case SetCreators.TYPE -> SetCreators.read(in);
             case Revoke.TYPE -> Revoke.read(in);
+            case ChangeSeat.TYPE -> ChangeSeat.read(in);
             default -> throw new MalformedException("unknown kind of change");
         };
     }

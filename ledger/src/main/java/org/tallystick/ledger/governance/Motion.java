@@ -27,6 +27,9 @@ public record Motion(int proposer, long nonce, long expiresAtMillis, String reas
         MalformedException.require(
                 changes.stream().map(Change::subject).distinct().count() == changes.size(),
                 "a proposal may change each thing only once");
+        MalformedException.require(
+                changes.size() == 1 || changes.stream().noneMatch(ChangeSeat.class::isInstance),
+                "a change of the roster needs a proposal to itself");
         // A rival wrote it, and it is shown next to the difference that it could otherwise paint over.
         MalformedException.require(
                 reason.length() <= MAX_REASON_LENGTH && reason.chars().allMatch(Motion::isPrintable),

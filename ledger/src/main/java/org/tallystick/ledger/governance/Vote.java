@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -8,6 +9,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /** A record of the governance log: a member's word on a motion. Any app may carry it, and only the authority can sign it. */
@@ -23,11 +25,12 @@ public record Vote(Digest motion, int member, boolean approves, Signature signat
     }
 
     public boolean isValidIn(Roster roster) {
-        return member < roster.members().size()
-                && roster.members()
-                        .get(member)
-                        .authority()
-                        .verifies(message(roster.exchange(), motion, member, approves), signature);
+        return isSignedByOneOf(roster.members(), roster.exchange());
+    }
+
+    boolean isSignedByOneOf(List<Member> members, Digest exchange) {
+        return member < members.size()
+                && members.get(member).authority().verifies(message(exchange, motion, member, approves), signature);
     }
 
     private static byte[] message(Digest exchange, Digest motion, int member, boolean approves) {

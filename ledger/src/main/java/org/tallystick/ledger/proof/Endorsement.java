@@ -13,9 +13,14 @@ import org.tallystick.ledger.roster.Roster;
 public record Endorsement(int signer, MerklePath path, Signature signature) implements Encodable {
     /** The bytes that a node signs for an envelope of {@code size} statements. */
     public static byte[] message(Roster roster, int group, int signer, int size, Digest root) {
+        return message(roster.exchange(), roster.keyEpoch(group, signer), group, signer, size, root);
+    }
+
+    /** @param keyEpoch that in which the signer's key came in, so other seats' changes leave its signatures as they are */
+    static byte[] message(Digest exchange, int keyEpoch, int group, int signer, int size, Digest root) {
         return Purpose.ENVELOPE.message(
-                roster.exchange(),
-                out -> out.u32(roster.epoch()).u16(group).u8(signer).u16(size).put(root));
+                exchange,
+                out -> out.u32(keyEpoch).u16(group).u8(signer).u16(size).put(root));
     }
 
     public static Endorsement read(ByteReader in) {

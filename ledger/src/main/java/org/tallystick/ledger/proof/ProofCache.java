@@ -86,6 +86,8 @@ public final class ProofCache {
 
     /** Clients learn of added groups at different times, and can still share what they have checked. */
     private static boolean isSameEpoch(Roster one, Roster other) {
-        return one.exchange().equals(other.exchange()) && one.epoch() == other.epoch();
+        return one.exchange().equals(other.exchange())
+                && one.epoch() == other.epoch()
+                && (one.epoch() == 0 || one.lineage().equals(other.lineage()));
     }
 }

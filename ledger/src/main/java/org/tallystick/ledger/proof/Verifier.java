@@ -7,23 +7,20 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
-import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
-import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Charter;
-import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Tenure;
 
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
@@ -38,16 +35,25 @@ public final class Verifier {
     private final Placement placement;
     private final ProofCache cache;
     private final @Nullable Charter charter;
+    private final Signatures signatures;
+    private final boolean trustsRetiredKeys;
 
     public Verifier(Roster roster, ProofCache cache) {
         this(roster, cache, Placement.UNKNOWN);
     }
 
     public Verifier(Roster roster, ProofCache cache, Placement placement) {
-        this(roster, cache, placement, null);
+        this(roster, cache, placement, null, false);
     }
 
-    private Verifier(Roster roster, ProofCache cache, Placement placement, @Nullable Charter charter) {
+    private Verifier(
+            Roster roster,
+            ProofCache cache,
+            Placement placement,
+            @Nullable Charter charter,
+            boolean trustsRetiredKeys) {
+        this.signatures = new Signatures(roster, cache, charter);
+        this.trustsRetiredKeys = trustsRetiredKeys;
         this.placement = placement;
         this.charter = charter;
         this.roster = roster;
@@ -61,20 +67,24 @@ public final class Verifier {
     /** A verifier that also knows one added group, whether or not it knows those added before. */
     public Verifier with(Charter added) throws InvalidProofException {
         check(added.number() >= roster.foundingGroups(), "the charter is for a founding group");
-        check(added.isSignedByAllOf(roster), "not every member has signed the group's charter");
+        check(added.wasSignedByAllOf(roster), "not every member has signed the group's charter");
         check(
                 added.number() >= roster.groups().size()
-                        || roster.group(added.number()).equals(added.group()),
+                        || roster.firstGroup(added.number()).equals(added.group()),
                 "the charter is not the one by which the group was added");
-        return new Verifier(roster, cache, placement, added);
+        return new Verifier(roster, cache, placement, added, trustsRetiredKeys);
     }
 
-    private Group group(int number) throws InvalidProofException {
-        if (charter != null && charter.number() == number) {
-            return charter.group();
-        }
-        check(number < roster.groups().size(), "the roster has no such group");
-        return roster.group(number);
+    /**
+     * A verifier that takes retired keys' word for the epochs in which they served, however many they are. That is right
+     * for a proof that was obtained before they could have leaked.
+     */
+    public Verifier trustingRetiredKeys() {
+        return new Verifier(roster, cache, placement, charter, true);
+    }
+
+    public Roster roster() {
+        return roster;
     }
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
@@ -100,11 +110,17 @@ public final class Verifier {
         BatchHeader header = range.last().header();
         QuorumProof proof = range.certificate();
         checkSubject(header, range.last().hash(), proof);
-        BundleId bundle = checkVoters(header.group(), proof);
-        int missing = group(header.group()).maxFaulty();
+        BundleId bundle = signatures.checkVoters(header.group(), proof);
+        int missing = signatures.firstGroup(header.group()).maxFaulty();
         for (int i = 0; missing > 0; i++) {
             if (proof.votes().signer(i) != server) {
-                verifyVote(header.group(), proof.phase(), bundle, proof.votes().get(i));
+                SignedVote vote = proof.votes().get(i);
+                if (!signatures
+                        .verifyVote(header.group(), proof.phase(), bundle, vote, header.epoch())
+                        .isCurrent()) {
+                    verifyCertificate(header, range.last().hash(), proof);
+                    return;
+                }
                 missing--;
             }
         }
@@ -188,7 +204,31 @@ public final class Verifier {
 
     private void verifyCertificate(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
         checkSubject(header, hash, proof);
-        verifyQuorum(header.group(), proof);
+        Signatures.Age age = signatures.verifyQuorum(header.group(), proof, header.epoch());
+        check(age.through() >= header.epoch(), "a key that signed it was retired before the batch's epoch");
+        // Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is
+        // committed.
+        boolean standsAlone = trustsRetiredKeys
+                || proof.votes().size() - age.retired()
+                        > signatures.firstGroup(header.group()).maxFaulty();
+        Anchor anchor = proof.anchor();
+        if (anchor != null) {
+            (standsAlone ? trustingRetiredKeys() : this).verifyAnchor(anchor, header, proof.leaf());
+        } else if (!standsAlone) {
+            throw InvalidProofException.outdated(
+                    "too many of the certificate's keys are retired, and it has no anchor");
+        }
+    }
+
+    private void verifyAnchor(Anchor anchor, BatchHeader header, Leaf leaf) throws InvalidProofException {
+        CertifiedHeader later = anchor.checkpoint().batch();
+        check(
+                later.header().partition() == header.partition()
+                        && later.header().group() == header.group(),
+                "the anchor is of another partition");
+        // A replica takes a certificate for a lock, so thieves must not be free to name any view for a true batch.
+        check(leaf.view() <= later.certificate().leaf().view(), "a certificate is of a later view than its anchor");
+        verifyExtends(anchor.checkpoint(), header.height(), leaf.batchHash(), anchor.path());
     }
 
     private void checkSubject(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
@@ -199,7 +239,10 @@ public final class Verifier {
                         && leaf.partition() == header.partition()
                         && leaf.height() == header.height(),
                 "the certificate is for another batch");
-        check(header.epoch() == roster.epoch(), "the batch is from another epoch than the roster");
+        check(header.epoch() <= roster.epoch(), "the batch is from a later epoch than the roster");
+        check(
+                header.epoch() == roster.lineage().epochAt(header.governanceHeight()),
+                "the batch's epoch is not that of its governance height");
         if (header.partition() == Catalog.GOVERNANCE_PARTITION) {
             check(header.group() == GroupTree.ROOT, "only group 0 orders the governance log");
         } else {
@@ -207,80 +250,35 @@ public final class Verifier {
         }
     }
 
-    /** Checks that a quorum of distinct members of the group each voted for this very leaf. */
-    public void verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
-        BundleId bundle = checkVoters(group, proof);
-        Votes votes = proof.votes();
-        ProofCache.Checked checked = cache.votesOn(roster, group, group(group), proof.phase(), bundle);
-        for (int i = 0; i < votes.size(); i++) {
-            if (!checked.holds(votes, i)) {
-                verifyVotes(group, proof.phase(), bundle, votes, checked);
-                return;
-            }
-        }
+    /**
+     * Checks that a quorum of distinct members of the group each voted for this very leaf. Retired keys count here.
+     *
+     * @return the last epoch in which none of the keys was retired
+     */
+    public int verifyQuorum(int group, QuorumProof proof, int likelyEpoch) throws InvalidProofException {
+        return signatures.verifyQuorum(group, proof, likelyEpoch).through();
     }
 
-    /** Checks all but the signatures, and returns the bundle that they must be for. */
-    private BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
-
-        check(proof.votes().size() >= group(group).quorum(), "too few members voted");
-        MerklePath path = proof.path();
-        check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
-        var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
-        Votes votes = proof.votes();
-        long signers = 0;
-        for (int i = 0; i < votes.size(); i++) {
-            int signer = votes.signer(i);
-            check(signer < roster.members().size(), "the signer is not a member");
-            check((signers & 1L << signer) == 0, "a member is counted twice");
-            signers |= 1L << signer;
-            check(votes.supports(i, path.index()), "a vote leaves this batch out");
-        }
-        return bundle;
+    public int verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
+        return verifyQuorum(group, proof, roster.epoch());
     }
 
-    /** Threads that meet the same new votes start at different ones, and so share the work. */
-    private void verifyVotes(int group, Phase phase, BundleId bundle, Votes votes, ProofCache.Checked checked)
-            throws InvalidProofException {
-        int first = Math.floorMod(Thread.currentThread().hashCode(), votes.size());
-        for (int step = 0; step < votes.size(); step++) {
-            int i = (first + step) % votes.size();
-            if (!checked.holds(votes, i)) {
-                verifyVote(group, phase, bundle, votes.get(i));
-                checked.add(votes, i);
-            }
-        }
-    }
-
-    private void verifyVote(int group, Phase phase, BundleId bundle, SignedVote vote) throws InvalidProofException {
-        verifyEndorsement(group, phase.statement(bundle, vote.leaves()), vote.endorsement());
-    }
-
+    /** Only the node's present key counts. */
     public void verify(int group, WaitReport report) throws InvalidProofException {
-        check(report.signer() < roster.members().size(), "the signer is not a member");
-        VerifyingKey key = group(group).node(report.signer()).keys().signing();
-        check(
-                cache.signatures().verifies(key, report.message(roster, group), report.signature()),
-                "a member's signature is wrong");
+        if (!signatures.verifyWait(group, report).isCurrent()) {
+            throw InvalidProofException.outdated("a report is signed with a retired key");
+        }
     }
 
-    public void verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
+    /** Returns the key that made it, which may be a retired one. */
+    public Tenure verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
             throws InvalidProofException {
-        MerklePath path = endorsement.path();
-        verifyEnvelope(
-                group,
-                endorsement.signer(),
-                path.size(),
-                path.rootFrom(MerkleTree.leafHash(statement)),
-                endorsement.signature());
+        return signatures.verifyEndorsement(group, statement, endorsement, roster.epoch());
     }
 
-    public void verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
+    /** Returns the key that made it, which may be a retired one. */
+    public Tenure verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
             throws InvalidProofException {
-        check(signer < roster.members().size(), "the signer is not a member");
-        VerifyingKey key = group(group).node(signer).keys().signing();
-        check(
-                cache.signatures().verifies(key, Endorsement.message(roster, group, signer, size, root), signature),
-                "a member's signature is wrong");
+        return signatures.verifyEnvelope(group, signer, size, root, signature, roster.epoch());
     }
 }

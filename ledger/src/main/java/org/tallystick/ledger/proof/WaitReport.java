@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -20,21 +21,22 @@ public record WaitReport(int signer, long timeMillis, int waitMillis, Signature 
     public static WaitReport sign(
             Roster roster, int group, int signer, SigningKey key, long timeMillis, int waitMillis) {
         return new WaitReport(
-                signer, timeMillis, waitMillis, key.sign(message(roster, group, signer, timeMillis, waitMillis)));
+                signer,
+                timeMillis,
+                waitMillis,
+                key.sign(message(
+                        roster.exchange(), roster.keyEpoch(group, signer), group, signer, timeMillis, waitMillis)));
     }
 
-    byte[] message(Roster roster, int group) {
-        return message(roster, group, signer, timeMillis, waitMillis);
+    byte[] message(Digest exchange, int keyEpoch, int group) {
+        return message(exchange, keyEpoch, group, signer, timeMillis, waitMillis);
     }
 
-    private static byte[] message(Roster roster, int group, int signer, long timeMillis, int waitMillis) {
+    private static byte[] message(
+            Digest exchange, int keyEpoch, int group, int signer, long timeMillis, int waitMillis) {
         return Purpose.WAIT.message(
-                roster.exchange(),
-                out -> out.u32(roster.epoch())
-                        .u16(group)
-                        .u8(signer)
-                        .i64(timeMillis)
-                        .u32(waitMillis));
+                exchange,
+                out -> out.u32(keyEpoch).u16(group).u8(signer).i64(timeMillis).u32(waitMillis));
     }
 
     public static WaitReport read(ByteReader in) {

@@ -30,8 +30,19 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
     }
 
     public boolean isSignedByAllOf(Roster roster) {
-        List<Member> members = roster.members();
-        byte[] message = message(roster.exchange());
+        return isSignedBy(roster.members(), roster.exchange());
+    }
+
+    /** By those of any one epoch. Only the governance log shows in which one the group was added. */
+    public boolean wasSignedByAllOf(Roster roster) {
+        return IntStream.rangeClosed(0, roster.epoch())
+                .mapToObj(roster.lineage()::membersIn)
+                .distinct()
+                .anyMatch(members -> isSignedBy(members, roster.exchange()));
+    }
+
+    private boolean isSignedBy(List<Member> members, Digest exchange) {
+        byte[] message = message(exchange);
         return group.size() == members.size()
                 && signatures.size() == members.size()
                 && IntStream.range(0, members.size())

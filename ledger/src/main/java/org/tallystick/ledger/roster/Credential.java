@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -7,6 +8,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
 
 /** A member's signed word that an app is its own and may use the exchange. */
 public record Credential(AppId app, Signature issuerSignature) implements Encodable {
@@ -15,11 +17,20 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
     }
 
     public boolean isValidIn(Roster roster) {
-        return app.member() < roster.members().size()
-                && roster.members()
-                        .get(app.member())
-                        .authority()
-                        .verifies(Purpose.CREDENTIAL.message(roster.exchange(), app), issuerSignature);
+        VerifyingKey issuer = issuerIn(roster);
+        return issuer != null && roster.lineage().issuersOf(app.member()).contains(issuer);
+    }
+
+    /** The authority key that signed it, which may be one whose credentials are void. Null if its seat never had that key. */
+    public @Nullable VerifyingKey issuerIn(Roster roster) {
+        if (app.member() >= roster.members().size()) {
+            return null;
+        }
+        byte[] message = Purpose.CREDENTIAL.message(roster.exchange(), app);
+        return roster.lineage().authoritiesOf(app.member()).stream()
+                .filter(key -> key.verifies(message, issuerSignature))
+                .findFirst()
+                .orElse(null);
     }
 
     public static Credential read(ByteReader in) {

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -8,6 +9,10 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 public record Member(String name, VerifyingKey authority) implements Encodable {
     public Member {
         Names.require(name);
+    }
+
+    static Member read(ByteReader in) {
+        return new Member(in.string(Names.MAX_LENGTH), VerifyingKey.read(in));
     }
 
     @Override

@@ -2,45 +2,52 @@ package org.tallystick.ledger.roster;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
-import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
-import org.tallystick.ledger.crypto.VerifyingKey;
 
 /**
- * Who runs the exchange during one epoch, and with which keys. It is the only thing a client has to trust.
- *
- * @param exchange the hash of the founding roster, which every signature names
- * @param charters those of the last groups, which were added after the founding
+ * Who runs the exchange, with which keys, and who did before. It is the only thing a client has to trust. It grows in two
+ * ways, which a verifier may learn of in either order: charters add groups, and amendments change seats.
  */
-public record Roster(
-        Digest exchange, String name, int epoch, List<Member> members, List<Group> groups, List<Charter> charters) {
-    public Roster {
-        charters = List.copyOf(charters);
+public final class Roster {
+    private final Digest exchange;
+    private final String name;
+    private final Lineage lineage;
+    private final List<Group> firstGroups;
+    private final List<Charter> charters;
+    private final List<Member> members;
+    private final List<Group> groups;
+
+    /** A roster of epoch 0. {@link #founding} works out its hash. */
+    public Roster(Digest exchange, String name, List<Member> members, List<Group> groups) {
+        this(exchange, name, new Lineage(members, List.of()), groups, List.of());
         Names.require(name);
-        members = List.copyOf(members);
-        groups = List.copyOf(groups);
         require(!groups.isEmpty(), "a roster needs a group");
-        var names = new HashSet<String>();
-        var keys = new HashSet<VerifyingKey>();
-        for (Member member : members) {
-            require(names.add(member.name()), "two members have the same name");
-            require(keys.add(member.authority()), "a key appears twice in the roster");
-        }
-        for (Group group : groups) {
-            require(group.size() == members.size(), "a group needs exactly one node per member");
-            for (NodeEntry node : group.nodes()) {
-                require(keys.add(node.keys().signing()), "a key appears twice in the roster");
-            }
-        }
+        require(
+                members.stream().map(Member::name).distinct().count() == members.size(),
+                "two members have the same name");
+        groups.forEach(group -> require(group.size() == members.size(), "a group needs exactly one node per member"));
+        require(
+                lineage.keysWith(groups).size() == members.size() * (1 + groups.size()),
+                "a key appears twice in the roster");
     }
 
-    public Roster(Digest exchange, String name, int epoch, List<Member> members, List<Group> groups) {
-        this(exchange, name, epoch, members, groups, List.of());
+    private Roster(Digest exchange, String name, Lineage lineage, List<Group> firstGroups, List<Charter> charters) {
+        this.exchange = exchange;
+        this.name = name;
+        this.lineage = lineage;
+        this.firstGroups = List.copyOf(firstGroups);
+        this.charters = List.copyOf(charters);
+        members = lineage.membersIn(lineage.epoch());
+        groups = lineage.epoch() == 0
+                ? this.firstGroups
+                : IntStream.range(0, firstGroups.size())
+                        .mapToObj(group -> lineage.amend(group, firstGroups.get(group)))
+                        .toList();
     }
 
     /** The roster of epoch 0. Addresses are left out of its hash, so that a node can move. */
@@ -49,29 +56,90 @@ public record Roster(
             out.string(name).list(members).u32(groups.size());
             groups.forEach(group -> group.nodes().forEach(node -> out.put(node.keys())));
         });
-        return new Roster(exchange, name, 0, members, groups);
+        return new Roster(exchange, name, members, groups);
     }
 
-    /** @throws MalformedException unless the charter is for the next group, and all members have signed it */
+    /** @throws MalformedException unless the charter is for the next group, and all members of some epoch have signed it */
     public Roster with(Charter charter) {
         require(
                 charter.number() == groups.size(),
                 "the charter is for group " + charter.number() + ", and the next is " + groups.size());
-        require(charter.isSignedByAllOf(this), "not every member has signed the charter");
+        require(charter.wasSignedByAllOf(this), "not every member has signed the charter");
+        List<Group> grown =
+                Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
+        require(
+                new Lineage(lineage.founders(), List.of()).keysWith(grown).size()
+                        == members.size() * (1 + grown.size()),
+                "a key appears twice in the roster");
         return new Roster(
                 exchange,
                 name,
-                epoch,
-                members,
-                Stream.concat(groups.stream(), Stream.of(charter.group())).toList(),
+                lineage,
+                grown,
                 Stream.concat(charters.stream(), Stream.of(charter)).toList());
     }
 
-    /** Without the groups that were added later. */
+    /**
+     * The next epoch's roster. Whether a change is allowed does not depend on added groups, which a verifier may not know.
+     *
+     * @throws MalformedException if it is not the next, or brings back a key or a name
+     */
+    public Roster with(Amendment amendment) {
+        lineage.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
+        return new Roster(exchange, name, lineage.with(amendment), firstGroups, charters);
+    }
+
+    /** @throws MalformedException if the change would not be allowed in view of all the groups */
+    public void requireNext(SeatChange change) {
+        lineage.requireNext(change, firstGroups);
+    }
+
+    /** All that either knows: the more groups, and the later epoch that comes with its proofs. It is this one, if that is all. */
+    public Roster mergedWith(Roster other) {
+        boolean isLater =
+                other.epoch() > epoch() && other.lineage.amendments().stream().allMatch(next -> next.proof() != null);
+        Roster larger = other.groups.size() > groups.size() ? other : this;
+        return isLater || larger.groups.size() > groups.size()
+                ? new Roster(exchange, name, isLater ? other.lineage : lineage, larger.firstGroups, larger.charters)
+                : this;
+    }
+
+    /** Without the groups that were added later, and without any change. */
     public Roster asFounded() {
-        return charters.isEmpty()
+        return charters.isEmpty() && epoch() == 0
                 ? this
-                : new Roster(exchange, name, epoch, members, groups.subList(0, foundingGroups()));
+                : new Roster(exchange, name, lineage.founders(), firstGroups.subList(0, foundingGroups()));
+    }
+
+    /** The hash of the founding roster, which every signature names. */
+    public Digest exchange() {
+        return exchange;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** How many changes it has had. */
+    public int epoch() {
+        return lineage.epoch();
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public List<Member> members() {
+        return members;
+    }
+
+    public List<Group> groups() {
+        return groups;
+    }
+
+    /** Those of the last groups, which were added after the founding. */
+    public List<Charter> charters() {
+        return charters;
     }
 
     public int foundingGroups() {
@@ -87,7 +155,42 @@ public record Roster(
         return groups.get(group);
     }
 
+    /** The group as it was founded or chartered. */
+    public Group firstGroup(int group) {
+        return firstGroups.get(group);
+    }
+
+    /** The keys that a node has had, newest first. */
+    public List<Tenure> tenures(int group, int member) {
+        return lineage.tenures(group, member, firstGroups.get(group).node(member));
+    }
+
+    /** The epoch in which the node's present key came in. */
+    public int keyEpoch(int group, int member) {
+        return epoch() == 0 ? 0 : tenures(group, member).get(0).from();
+    }
+
     public String memberName(int member) {
         return members.get(member).name();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Roster that
+                && exchange.equals(that.exchange)
+                && epoch() == that.epoch()
+                && members.equals(that.members)
+                && groups.equals(that.groups)
+                && charters.equals(that.charters);
+    }
+
+    @Override
+    public int hashCode() {
+        return exchange.hashCode() + epoch();
+    }
+
+    @Override
+    public String toString() {
+        return name + " in epoch " + epoch();
     }
 }

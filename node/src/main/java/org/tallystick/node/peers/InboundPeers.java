@@ -53,7 +53,7 @@ public final class InboundPeers implements Acceptor {
     /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
     private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
 
-    private record Sender(String name, Map<Lane, Inlet> inlets, LongAdder rejected, Warnings warnings) {
+    private record Sender(Map<Lane, Inlet> inlets, LongAdder rejected, Warnings warnings) {
         Inlet inlet(Lane lane) {
             return Objects.requireNonNull(inlets.get(lane));
         }
@@ -95,10 +95,7 @@ public final class InboundPeers implements Acceptor {
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
                 LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
-                senders.put(
-                        member,
-                        new Sender(
-                                seat.roster().memberName(member), new EnumMap<>(Lane.class), rejected, new Warnings()));
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Warnings()));
             }
         }
         statistics.total(
@@ -215,7 +212,7 @@ public final class InboundPeers implements Acceptor {
                 sender(member).inlet(message.lane()).deliver(inspected);
             }
         } catch (InvalidProofException e) {
-            reject(member, message.lane(), e.getMessage(), null);
+            onInvalid(member, message, e);
         }
     }
 
@@ -225,9 +222,16 @@ public final class InboundPeers implements Acceptor {
             sender(member).inlet(message.lane()).deliver(inspected);
             LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
         } catch (InvalidProofException e) {
-            reject(member, message.lane(), e.getMessage(), null);
+            onInvalid(member, message, e);
         } catch (RuntimeException e) {
             reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
+        }
+    }
+
+    /** A peer that has yet to hear of a change of the roster is no liar. */
+    private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
+        if (!problem.isOutdated()) {
+            reject(member, message.lane(), problem.getMessage(), null);
         }
     }
 
@@ -236,7 +240,7 @@ public final class InboundPeers implements Acceptor {
         sender.rejected.increment();
         sender.inlet(lane).penalize(member);
         sender.warnings.warn(
-                "Rejected a message from " + sender.name + ": " + problem
+                "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",
                 cause);
     }

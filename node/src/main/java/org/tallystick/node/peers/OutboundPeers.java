@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.consensus.Seat;
@@ -59,12 +60,24 @@ public final class OutboundPeers implements PeerSender {
                     .filter(member -> member != seat.member())
                     .forEach(member -> {
                         var peer = new Peer.Node(seat.groupId(), member);
-                        Address listed = seat.group().node(member).peerAddress();
+                        Supplier<Address> listed = () ->
+                                self.roster().group(seat.groupId()).node(member).peerAddress();
                         Consumer<ConnectionHandler> dial = handler -> transport.connect(
-                                loop, self, peer, directory.addressOf(member, listed), lane.ordinal(), limits, handler);
+                                loop,
+                                self,
+                                peer,
+                                directory.addressOf(member, listed.get()),
+                                lane.ordinal(),
+                                limits,
+                                handler);
                         outlets.put(
                                 member,
-                                new Outlet(lane, seat.roster().memberName(member), loop, dial, warnings.get(member)));
+                                new Outlet(
+                                        lane,
+                                        () -> self.roster().memberName(member),
+                                        loop,
+                                        dial,
+                                        warnings.get(member)));
                     });
             routes.add(new Route(loop, outlets, new AtomicInteger()));
         }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ final class Outlet implements ConnectionHandler {
     private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Lane lane;
-    private final String peerName;
+    private final Supplier<String> peerName;
     private final Loop loop;
     private final Consumer<ConnectionHandler> dial;
     private final Warnings warnings;
@@ -36,7 +37,7 @@ final class Outlet implements ConnectionHandler {
     private long retryMicros = FIRST_RETRY_MICROS;
     private long openedNanos;
 
-    Outlet(Lane lane, String peerName, Loop loop, Consumer<ConnectionHandler> dial, Warnings warnings) {
+    Outlet(Lane lane, Supplier<String> peerName, Loop loop, Consumer<ConnectionHandler> dial, Warnings warnings) {
         this.lane = lane;
         this.peerName = peerName;
         this.loop = loop;
@@ -76,7 +77,7 @@ final class Outlet implements ConnectionHandler {
         connection = opened;
         openedNanos = System.nanoTime();
         if (lane == Lane.VOTES) {
-            LOG.info("Connected to {}.", peerName);
+            LOG.info("Connected to {}.", peerName.get());
         }
     }
 
@@ -92,11 +93,11 @@ final class Outlet implements ConnectionHandler {
             if (System.nanoTime() - openedNanos > SETTLED_NANOS) {
                 retryMicros = FIRST_RETRY_MICROS;
                 if (lane == Lane.VOTES) {
-                    LOG.info("Lost the connection to {}: {}.", peerName, cause.getMessage());
+                    LOG.info("Lost the connection to {}: {}.", peerName.get(), cause.getMessage());
                 }
             }
         } else if (cause.reason() != Reason.UNREACHABLE) {
-            warnings.warn("Cannot connect to " + peerName + ": " + cause.getMessage());
+            warnings.warn("Cannot connect to " + peerName.get() + ": " + cause.getMessage());
         }
         retry = loop.schedule(this::connect, retryMicros);
         retryMicros = Math.min(2 * retryMicros, LONGEST_RETRY_MICROS);

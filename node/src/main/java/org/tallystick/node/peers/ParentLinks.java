@@ -87,7 +87,7 @@ public final class ParentLinks {
             } else if (System.nanoTime() - redialAtNanos >= 0) {
                 redialAtNanos = System.nanoTime() + REDIAL_NANOS;
                 var node = new Peer.Node(GroupTree.parentOf(seat.groupId()), member);
-                Address address = seat.roster().group(node.group()).node(member).peerAddress();
+                Address address = self.roster().group(node.group()).node(member).peerAddress();
                 connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
             }
         }
@@ -101,6 +101,9 @@ public final class ParentLinks {
                 Inspected answer = inspector.inspectFromParent(member, ByteReader.decode(payload, PeerMessage::read));
                 replica.add(owner -> owner.onGovernance(answer));
             } catch (MalformedException | InvalidProofException e) {
+                if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
+                    return;
+                }
                 rejected.increment();
                 redialAtNanos = System.nanoTime() + PENALTY_NANOS;
                 from.close();
@@ -118,7 +121,7 @@ public final class ParentLinks {
         }
 
         private String name() {
-            return seat.roster().memberName(member) + " in group " + GroupTree.parentOf(seat.groupId());
+            return self.roster().memberName(member) + " in group " + GroupTree.parentOf(seat.groupId());
         }
     }
 }

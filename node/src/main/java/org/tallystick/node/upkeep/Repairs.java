@@ -72,7 +72,12 @@ public final class Repairs {
         var starts = reply.startsByPartition();
         int helped = 0;
         for (CertifiedRange range : reply.ranges()) {
-            helped += store.repair(range, starts.get(range.partition())) ? 1 : 0;
+            helped += store.repair(
+                            new CertifiedRange(
+                                    range.batches(), range.certificate().bare()),
+                            starts.get(range.partition()))
+                    ? 1
+                    : 0;
         }
         return helped;
     }

@@ -9,12 +9,15 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;
+import org.tallystick.client.engine.Network;
 import org.tallystick.client.engine.Network.Connection;
 import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.Violation;
@@ -32,6 +35,7 @@ public final class AppProcess {
     private final Founders.App app;
     private final Clock clock;
     private final Alarm alarm;
+    private final LatestRoster rosters;
     private final ClientEngine engine;
     private final List<ClientConnection> connections = new ArrayList<>();
     private boolean isAlive = true;
@@ -42,12 +46,28 @@ public final class AppProcess {
         clock = new Clock(stage.world(), 1);
         clock.setDateError(stage.dice().nextLong(-60_000, 60_000));
         alarm = new Alarm(stage.world(), this, this::takeTurn);
+        rosters = new LatestRoster(stage.founders().roster().asFounded());
         engine = new ClientEngine(
-                new Identity(stage.founders().roster().asFounded(), app.credential(), app.keys()),
+                new Identity(rosters.get(), app.credential(), app.keys()),
                 options.withProofs(new ProofCache(stage.signatures()))
                         .withRequestTimeout(Duration.ofHours(1))
                         .withListener(this::onLeft),
-                this::connect,
+                new Network() {
+                    @Override
+                    public Connection connect(int group, int member, Receiver receiver) {
+                        return AppProcess.this.connect(group, member, receiver);
+                    }
+
+                    @Override
+                    public Roster latest(Roster known) {
+                        return rosters.get();
+                    }
+
+                    @Override
+                    public void rosterGrew(Roster roster) {
+                        rosters.learn(roster);
+                    }
+                },
                 stage.dice());
     }
 
@@ -106,7 +126,7 @@ public final class AppProcess {
 
     private Connection connect(int group, int member, Receiver receiver) {
         var connection =
-                new ClientConnection(stage.group(group), app.credential().app(), member, new Receiver() {
+                new ClientConnection(stage.group(group), app.credential().app(), rosters, member, new Receiver() {
                     @Override
                     public void onMessage(ToClient message) {
                         use(_ -> receiver.onMessage(message));

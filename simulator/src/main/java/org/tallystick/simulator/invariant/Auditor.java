@@ -85,6 +85,10 @@ public final class Auditor {
         return rights;
     }
 
+    public int groupsInLog() {
+        return log.groups();
+    }
+
     public int groupOf(int partition) {
         return log.groupOf(partition);
     }

@@ -60,6 +60,10 @@ public enum Invariant {
     EXPIRED_DATA_GOES,
     /** Once faults stop, the scrub finds rotten history, and peers supply a good copy. */
     ROT_IS_REPAIRED,
+    /** Every roster that anybody acts on is proven from the one before, there is one for each epoch, and batches name theirs. */
+    ONE_CHAIN_OF_ROSTERS,
+    /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a sealed partition. */
+    RETIRED_KEYS_DECIDE_NOTHING,
     /** Whatever others say, an honest member asks for views at a bounded rate. */
     NO_STORM_OF_ASKS,
     /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */

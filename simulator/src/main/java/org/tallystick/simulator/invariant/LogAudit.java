@@ -46,6 +46,10 @@ final class LogAudit {
                 .orElse(0);
     }
 
+    int groups() {
+        return catalog.roster().groups().size();
+    }
+
     long createdAt(int partition) {
         return catalog.topicOf(partition).map(Topic::createdAtHeight).orElse(0L);
     }

@@ -8,12 +8,14 @@ import java.util.Set;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.simulator.invariant.RightsAudit;
+import org.tallystick.simulator.invariant.RosterAudit;
 import org.tallystick.simulator.machine.Machine;
 import org.tallystick.simulator.machine.Network;
 import org.tallystick.simulator.machine.Stage;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.World;
 
 /** The lying members. They share their keys and their victims, and know all that has ever been sent. */
@@ -24,6 +26,8 @@ public final class Conspiracy {
     final Chronicle chronicle;
     final RightsAudit rights;
     final Network network;
+    final Keyring keyring;
+    final RosterAudit rosters;
     final Forger forger;
 
     private final RogueApp rogueApp;
@@ -39,7 +43,9 @@ public final class Conspiracy {
         chronicle = stage.chronicle();
         network = stage.network();
         rights = stage.auditor().rights();
-        forger = new Forger(founders, chronicle, dice);
+        keyring = stage.keyring();
+        rosters = stage.rosters();
+        forger = new Forger(founders, keyring, chronicle, dice);
         rogueApp = new RogueApp(stage);
     }
 

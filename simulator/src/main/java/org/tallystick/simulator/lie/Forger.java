@@ -26,16 +26,19 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.Keyring;
 
 /** Makes well-formed things that are not true. */
 final class Forger {
     static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
 
     private final Founders founders;
+    private final Keyring keyring;
     private final Chronicle chronicle;
     private final Dice dice;
 
-    Forger(Founders founders, Chronicle chronicle, Dice dice) {
+    Forger(Founders founders, Keyring keyring, Chronicle chronicle, Dice dice) {
+        this.keyring = keyring;
         this.founders = founders;
         this.chronicle = chronicle;
         this.dice = dice;
@@ -43,10 +46,10 @@ final class Forger {
 
     Envelope envelope(int liar, List<Statement> statements) {
         return Envelope.sign(
-                founders.roster(),
+                keyring.latest(),
                 founders.group(),
                 liar,
-                founders.nodeKeys(liar).signing(),
+                keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing(),
                 statements);
     }
 
@@ -59,15 +62,22 @@ final class Forger {
         Checkpoint checkpoint = model.checkpoint();
         long governanceHeight = model.header().governanceHeight();
         return checkpoint == null
-                ? Batch.after(parent, model.header().group(), 0, timeMillis, governanceHeight, slices)
-                : Batch.checkpointAfter(parent, model.header().group(), 0, timeMillis, governanceHeight, checkpoint);
+                ? Batch.after(
+                        parent, model.header().group(), model.header().epoch(), timeMillis, governanceHeight, slices)
+                : Batch.checkpointAfter(
+                        parent,
+                        model.header().group(),
+                        model.header().epoch(),
+                        timeMillis,
+                        governanceHeight,
+                        checkpoint);
     }
 
     static Batch checkpoint(Batch model, long timeMillis, Checkpoint content) {
         return Batch.checkpointAfter(
                 parentOf(model),
                 model.header().group(),
-                0,
+                model.header().epoch(),
                 timeMillis,
                 model.header().governanceHeight(),
                 content);

@@ -44,7 +44,8 @@ public final class Liar implements Conduct {
                 new ViewLies(this),
                 votes,
                 new CatchUpLies(this),
-                new ClientLies(this));
+                new ClientLies(this),
+                new Thieves(this));
         gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
     }
 

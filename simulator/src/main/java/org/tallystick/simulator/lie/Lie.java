@@ -73,6 +73,10 @@ public enum Lie {
     BAD_SIGNATURES_RELAYED,
     FALSE_DOUBT,
 
+    HISTORY_BY_RETIRED_KEYS,
+    VIEW_BY_RETIRED_KEYS,
+    COUNTER_BY_A_RETIRED_KEY,
+
     /** Told by a publisher, like those that follow. */
     BAD_TAGS,
     TAGS_FOR_SOME_ON_A_BAD_SIGNATURE,

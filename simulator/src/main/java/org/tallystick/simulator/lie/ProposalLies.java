@@ -137,7 +137,7 @@ final class ProposalLies implements Tactics {
                 Batch.after(
                         parent,
                         gang.founders.group(),
-                        0,
+                        gang.keyring.latest().lineage().epochAt(real.header().governanceHeight() - 1),
                         time,
                         Math.max(0, real.header().governanceHeight() - 1),
                         real.slices());

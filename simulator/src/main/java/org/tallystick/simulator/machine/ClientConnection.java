@@ -7,7 +7,10 @@ import org.tallystick.client.engine.Network.Connection;
 import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -16,6 +19,7 @@ import org.tallystick.serving.Reply;
 import org.tallystick.serving.Session;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -28,6 +32,7 @@ public final class ClientConnection implements Connection {
     private final World world;
     private final String name;
     private final Machine machine;
+    private final LatestRoster rosters;
     private final Receiver receiver;
     private final @Nullable NodeProcess node;
     private @Nullable Session session;
@@ -36,7 +41,13 @@ public final class ClientConnection implements Connection {
     private int bytesInFlight;
     private boolean isClosed;
 
+    /** For an app that verifies nothing. */
     public ClientConnection(Stage stage, AppId app, int member, Receiver receiver) {
+        this(stage, app, new LatestRoster(stage.founders().roster()), member, receiver);
+    }
+
+    public ClientConnection(Stage stage, AppId app, LatestRoster rosters, int member, Receiver receiver) {
+        this.rosters = rosters;
         this.stage = stage;
         this.world = stage.world();
         this.name = app.name();
@@ -70,7 +81,9 @@ public final class ClientConnection implements Connection {
         if (node != null && !node.isAlive() && machine.isRunning()) {
             down(() -> breakWith("connection reset"));
         }
+        Roster known = rosters.get();
         up(() -> {
+            Objects.requireNonNull(node).learn(known);
             if (session != null && machine.conduct().heeds(request)) {
                 session.onRequest(request);
             }
@@ -137,10 +150,19 @@ public final class ClientConnection implements Connection {
                     () -> machine + " sent " + Describe.answer(honest) + " while catching up");
             world.witness(reply.bytes());
             List<ToClient> told = machine.conduct().tell(honest);
+            if (honest instanceof ToClient.Deliver(CertifiedRange range)
+                    && range.certificate().anchor() != null) {
+                world.coverage().count(Milestone.ANCHOR_SERVED);
+            }
             told.forEach(answer -> world.trace(machine, () -> "=> " + name + " " + Describe.answer(answer)));
             int size = reply.bytes().length;
             bytesInFlight += size;
+            Badge badge = Objects.requireNonNull(node).badge();
             down(() -> {
+                rosters.learn(Keyring.amend(rosters.get(), badge.roster()));
+                if (badge.isRetiredIn(rosters.get())) {
+                    breakWith("its key is retired");
+                }
                 told.stream().takeWhile(_ -> !isClosed).forEach(receiver::onMessage);
                 boolean wasFull = !isWritable();
                 bytesInFlight -= size;

@@ -11,8 +11,10 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Keeping;
@@ -29,7 +31,10 @@ public final class Drives {
         private final SimulatedDisk disk;
         private final SimulatedIndex index;
 
-        private Backup(SimulatedDisk disk, SimulatedIndex index) {
+        private final Roster roster;
+
+        private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster) {
+            this.roster = roster;
             this.disk = disk.copy();
             this.index = index.copy();
         }
@@ -48,6 +53,9 @@ public final class Drives {
     private long longestChoreMicros = World.SECOND;
     private long writingUntilMicros;
     private Fault comingFault = Fault.POWER_LOSS;
+    /** The file beside the store, in which the node keeps the latest roster. */
+    private Roster roster;
+
     private boolean isRotten;
     private boolean isDamaged;
     private boolean knowsOfAmnesia;
@@ -57,6 +65,7 @@ public final class Drives {
         this.stage = stage;
         this.world = stage.world();
         this.seat = seat;
+        this.roster = seat.roster();
         this.name = name;
     }
 
@@ -117,6 +126,15 @@ public final class Drives {
             surveysHeard.add(peer);
         }
         return !needsWitness || surveysHeard.contains(peer);
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    /** By the node, or by an operator who sets up a new machine. */
+    public void keep(Roster later) {
+        roster = Keyring.amend(roster, later);
     }
 
     public long bytesOnDisk() {
@@ -191,12 +209,13 @@ public final class Drives {
     }
 
     public Backup backUp() {
-        return new Backup(disk, index);
+        return new Backup(disk, index, roster);
     }
 
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
     public boolean wipe() {
-        return replaceWith(new Backup(new SimulatedDisk(power), new SimulatedIndex(power)), Fault.WIPED_DISK);
+        return replaceWith(
+                new Backup(new SimulatedDisk(power), new SimulatedIndex(power), seat.roster()), Fault.WIPED_DISK);
     }
 
     /** For a stopped machine. */
@@ -210,6 +229,7 @@ public final class Drives {
         }
         disk = backup.disk.copy();
         index = backup.index.copy();
+        roster = backup.roster;
         return true;
     }
 

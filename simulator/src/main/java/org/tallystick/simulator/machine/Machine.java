@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.DoorSizes;
 import org.tallystick.simulator.invariant.Invariant;
@@ -145,14 +146,43 @@ public final class Machine {
         }
     }
 
-    void receive(Machine from, PeerMessage message) {
+    void receive(Machine from, Badge badge, PeerMessage message) {
         if (process != null) {
-            process.receive(from, message);
+            process.receive(from, badge, message);
         }
+    }
+
+    Badge badge() {
+        return process != null
+                ? process.badge()
+                : new Badge(group(), member(), drives.roster().keyEpoch(group(), member()), drives.roster());
+    }
+
+    /** As the real node does once its keys are retired: it stops, and starts again with the next ones. */
+    void retire(NodeProcess retired) {
+        if (retired.equals(process)) {
+            world.record(Milestone.NODE_RETIRED, this);
+            boolean wasLeaving = retired.isLeaving();
+            exit();
+            if (!wasLeaving) {
+                start();
+            }
+        }
+    }
+
+    /** True if it is up, knows of that epoch, and has sealed every partition. */
+    public boolean hasSealed(int epoch) {
+        return process != null
+                && process.replica().epoch() == epoch
+                && process.replica().unsealedPartitions() == 0;
     }
 
     /** A message from this machine failed to decode, or failed inspection. */
     void onRejected(Exception reason) {
+        if (reason instanceof InvalidProofException invalid && invalid.isOutdated()) {
+            world.trace(this, () -> "   outdated: " + reason.getMessage());
+            return;
+        }
         Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(!isHonest(), () -> name + " was told: " + reason.getMessage());
         world.trace(this, () -> "   rejected: " + reason.getMessage());
         world.coverage().count(Milestone.MESSAGE_REJECTED);

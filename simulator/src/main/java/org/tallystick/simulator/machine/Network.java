@@ -125,9 +125,11 @@ public final class Network {
         for (Machine to : machines) {
             if (members.contains(to.member())) {
                 from.costs().onSent(to, bytes.length);
-                carry(from, to, message);
+                Badge badge = from.badge();
+                Runnable arrival = () -> to.receive(from, badge, message);
+                carry(from, to, message, arrival);
                 if (befalls(weather.duplication, Fault.MESSAGE_DUPLICATED)) {
-                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message));
+                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message, arrival));
                 }
             }
         }
@@ -139,10 +141,6 @@ public final class Network {
         world.witness(bytes);
         from.costs().onSent(to, bytes.length);
         carry(from, to, message, onArrival);
-    }
-
-    private void carry(Machine from, Machine to, PeerMessage message) {
-        carry(from, to, message, () -> to.receive(from, message));
     }
 
     private void carry(Machine from, Machine to, PeerMessage message, Runnable onArrival) {

@@ -31,6 +31,7 @@ import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LatestRoster;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
@@ -45,6 +46,7 @@ import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
@@ -58,6 +60,9 @@ final class NodeProcess implements ServingEffects {
     private final Stage stage;
     private final World world;
     private final Machine machine;
+    private final Seat seat;
+    private final PrivateKeys keys;
+    private final LatestRoster rosters;
     private final Store store;
     private final Inspector inspector;
     private final Notary notary;
@@ -86,9 +91,10 @@ final class NodeProcess implements ServingEffects {
         this.stage = stage;
         this.world = stage.world();
         this.machine = machine;
-        Seat seat = machine.seat();
+        seat = new Seat(machine.drives().roster(), machine.group(), machine.member());
+        rosters = new LatestRoster(seat.roster(), this::keep);
         groupsKnown = seat.roster().groups().size();
-        PrivateKeys keys = stage.founders().nodeKeys(seat.member());
+        keys = stage.keyring().nodeKeys(seat.roster(), seat.groupId(), seat.member());
         peers = stage.founders().members().stream()
                 .filter(peer -> peer != seat.member())
                 .toList();
@@ -104,11 +110,13 @@ final class NodeProcess implements ServingEffects {
         }
         inspector = new Inspector(
                 seat,
+                rosters,
                 keys.agreement(),
                 stage.signatures(),
                 () -> machine.clock().monotonicMicros());
         notary = new Notary(seat, keys.signing(), records -> machine.drives().append(store, records));
-        historyServer = new HistoryServer(store, damage -> machine.drives().onDamageFound(damage.toString()));
+        historyServer =
+                new HistoryServer(store, rosters, damage -> machine.drives().onDamageFound(damage.toString()));
         var host = new Host();
         serving = new Serving(seat, recovered, inspector, store, host, List.of(host));
         boot = stage.dice().nextLong();
@@ -116,6 +124,40 @@ final class NodeProcess implements ServingEffects {
         upkeep = new Upkeep(stage, machine, store);
         alarm.ringWithin(0);
         after(Upkeep.GAP_MICROS, this::doChores);
+    }
+
+    private void keep(Roster roster) {
+        stage.rosters().onLearned(machine, roster);
+        machine.drives().keep(roster);
+        world.trace(machine, () -> "learns of epoch " + roster.epoch());
+        if (badge().isRetiredIn(roster)) {
+            after(stage.dice().anyScale(100, World.SECOND), () -> machine.retire(this));
+        }
+    }
+
+    Badge badge() {
+        return new Badge(
+                seat.groupId(), seat.member(), seat.roster().keyEpoch(seat.groupId(), seat.member()), rosters.get());
+    }
+
+    void learn(Roster other) {
+        if (other.epoch() > rosters.get().epoch()) {
+            rosters.learn(Keyring.amend(rosters.get(), other));
+        }
+    }
+
+    /** What the transport does before it hands a message on. A node whose key is retired is shown that, and no more. */
+    private boolean admits(Machine from, Badge badge) {
+        learn(badge.roster());
+        Roster known = rosters.get();
+        if (known.epoch() > 0 && badge.isRetiredIn(known)) {
+            NodeProcess sender = from.process();
+            if (sender != null) {
+                sender.after(stage.network().drawLatencyMicros(), () -> sender.learn(known));
+            }
+            return false;
+        }
+        return known.epoch() == 0 || !badge().isRetiredIn(badge.roster());
     }
 
     private void doChores() {
@@ -178,9 +220,9 @@ final class NodeProcess implements ServingEffects {
         return serving.shard(0).open(app, link);
     }
 
-    void receive(Machine from, PeerMessage sent) {
+    void receive(Machine from, Badge badge, PeerMessage sent) {
         run(() -> {
-            if (machine.drives().admitsSurvey(from.member(), sent, boot, recoveredCounter)) {
+            if (admits(from, badge) && machine.drives().admitsSurvey(from.member(), sent, boot, recoveredCounter)) {
                 machine.conduct().hear(from.member(), sent).forEach(message -> inspect(from, message));
             }
         });
@@ -197,7 +239,9 @@ final class NodeProcess implements ServingEffects {
             }
         } catch (InvalidProofException e) {
             from.onRejected(e);
-            give(() -> replica.onRejected(from.member()));
+            if (!e.isOutdated()) {
+                give(() -> replica.onRejected(from.member()));
+            }
         }
     }
 
@@ -268,6 +312,9 @@ final class NodeProcess implements ServingEffects {
         if (child.machine.group() >= groupsKnown) {
             return;
         }
+        if (!admits(child.machine, child.badge())) {
+            return;
+        }
         machine.costs().onAskedBy(child.machine);
         after(
                 machine.drives().drawSyncMicros(),
@@ -275,13 +322,17 @@ final class NodeProcess implements ServingEffects {
                     for (PeerMessage said : machine.conduct().say(child.machine.member(), reply)) {
                         child.stage
                                 .network()
-                                .sendAcrossGroups(machine, child.machine, said, () -> child.hearParent(machine, said));
+                                .sendAcrossGroups(
+                                        machine, child.machine, said, () -> child.hearParent(machine, badge(), said));
                     }
                 }));
     }
 
-    private void hearParent(Machine parent, PeerMessage message) {
+    private void hearParent(Machine parent, Badge badge, PeerMessage message) {
         run(() -> {
+            if (!admits(parent, badge)) {
+                return;
+            }
             try {
                 Inspected answer = inspector.inspectFromParent(parent.member(), message);
                 give(() -> replica.onGovernance(answer));
@@ -319,6 +370,10 @@ final class NodeProcess implements ServingEffects {
         CertifiedRange certified = range.get();
         world.trace(machine, () -> "certified " + Describe.range(certified));
         stage.auditor().onCertified(machine.member(), certified);
+        stage.rosters().onCertified(machine, certified);
+        if (certified.certificate().anchor() != null) {
+            world.coverage().count(Milestone.ANCHOR_SERVED);
+        }
         long before = heights.getOrDefault(certified.partition(), 0L);
         long after = batches.getFirst().height() - 1;
         heights.put(certified.partition(), certified.last().height());
@@ -351,6 +406,11 @@ final class NodeProcess implements ServingEffects {
     @Override
     public void rosterGrew(Roster roster) {
         groupsKnown = Math.max(groupsKnown, roster.groups().size());
+    }
+
+    @Override
+    public void rosterChanged(Roster roster) {
+        learn(roster);
     }
 
     @Override
@@ -394,11 +454,7 @@ final class NodeProcess implements ServingEffects {
 
         @Override
         public WaitReport announceWait(int waitMillis) {
-            var waiting = Waiting.sign(
-                    machine.seat(),
-                    stage.founders().nodeKeys(machine.member()).signing(),
-                    machine.clock().dateMillis(),
-                    waitMillis);
+            var waiting = Waiting.sign(seat, keys.signing(), machine.clock().dateMillis(), waitMillis);
             broadcast(waiting);
             return waiting.report();
         }

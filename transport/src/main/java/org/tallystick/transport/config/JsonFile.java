@@ -52,6 +52,11 @@ public final class JsonFile {
         }
     }
 
+    /** For a file of one of several kinds. Read it properly once the kind is known. */
+    static ObjectNode readUnchecked(Path file, String kind) {
+        return read(file, kind, Section::whole);
+    }
+
     private static void requireKnownVersion(Section in) {
         int version = in.integer("version", 0, Integer.MAX_VALUE, VERSION);
         if (version != VERSION) {
@@ -97,6 +102,11 @@ public final class JsonFile {
                 Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+                try (var folder = FileChannel.open(folderOf(file), StandardOpenOption.READ)) {
+                    folder.force(true);
+                }
+            }
         } catch (IOException e) {
             throw new ConfigException("Cannot write " + file + ": " + e, e);
         }

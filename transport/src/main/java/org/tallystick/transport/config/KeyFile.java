@@ -8,14 +8,20 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 
-/** The secret keys of a node, an app or a member's authority. Written so that only the owner can read them. */
+/** The secret keys of a node, an app or a member's authority. Written so that only the owner can read them, and under a passphrase if wanted. */
 public final class KeyFile {
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
+    private static final String ENCRYPTED_KEYS = "encryptedKeys";
+    private static final String ENCRYPTED_AUTHORITY = "encryptedAuthority";
 
     private KeyFile() {}
 
@@ -28,8 +34,43 @@ public final class KeyFile {
     }
 
     public static SigningKey readAuthority(Path file) {
-        return JsonFile.read(
-                file, "authority key file", in -> new SigningKey(in.hex("authoritySecret", SigningKey.SEED_BYTES)));
+        return JsonFile.read(file, "authority key file", in -> parseAuthority(in, () -> Passphrase.toOpen(file)));
+    }
+
+    private static SigningKey parseAuthority(Section in, Supplier<char[]> passphrase) {
+        return new SigningKey(
+                Encryption.isUsedIn(in)
+                        ? Encryption.open(in, ENCRYPTED_AUTHORITY, SigningKey.SEED_BYTES, passphrase)
+                        : in.hex("authoritySecret", SigningKey.SEED_BYTES));
+    }
+
+    public static PrivateKeys read(Path file, char[] passphrase) {
+        return JsonFile.read(file, "key file", in -> parse(in, () -> passphrase));
+    }
+
+    public static SigningKey readAuthority(Path file, char[] passphrase) {
+        return JsonFile.read(file, "authority key file", in -> parseAuthority(in, () -> passphrase));
+    }
+
+    public static void write(Path file, PrivateKeys keys, char[] passphrase) {
+        JsonFile.writeSecret(file, toJson(keys, passphrase));
+    }
+
+    public static void writeAuthority(Path file, SigningKey key, char[] passphrase) {
+        JsonFile.writeSecret(file, Encryption.seal(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
+    }
+
+    /** Writes a key file of either kind, or a profile, again under a new passphrase. It is asked for once the old has worked. */
+    public static void protect(Path file, Supplier<char[]> passphrase) {
+        ObjectNode json = JsonFile.readUnchecked(file, "key file");
+        if (json.has("authoritySecret") || json.has(ENCRYPTED_AUTHORITY)) {
+            writeAuthority(file, readAuthority(file), passphrase.get());
+        } else if (json.has("keys")) {
+            json.set("keys", toJson(ClientProfile.read(file).keys(), passphrase.get()));
+            JsonFile.writeSecret(file, json);
+        } else {
+            write(file, read(file), passphrase.get());
+        }
     }
 
     public static void writeAuthority(Path file, SigningKey key) {
@@ -63,9 +104,28 @@ public final class KeyFile {
     }
 
     static PrivateKeys parse(Section in) {
+        return parse(in, () -> Passphrase.toOpen(in.file()));
+    }
+
+    private static PrivateKeys parse(Section in, Supplier<char[]> passphrase) {
+        if (Encryption.isUsedIn(in)) {
+            var seeds = new ByteReader(
+                    Encryption.open(in, ENCRYPTED_KEYS, SigningKey.SEED_BYTES + AgreementKey.BYTES, passphrase));
+            return new PrivateKeys(
+                    new SigningKey(seeds.raw(SigningKey.SEED_BYTES)),
+                    new AgreementSecret(seeds.raw(AgreementKey.BYTES)));
+        }
         return new PrivateKeys(
                 new SigningKey(in.hex("signingSecret", SigningKey.SEED_BYTES)),
                 new AgreementSecret(in.hex("agreementSecret", AgreementKey.BYTES)));
+    }
+
+    private static ObjectNode toJson(PrivateKeys keys, char[] passphrase) {
+        byte[] seeds = new ByteWriter()
+                .raw(keys.signing().seed())
+                .raw(keys.agreement().seed())
+                .toArray();
+        return Encryption.seal(seeds, ENCRYPTED_KEYS, passphrase);
     }
 
     static ObjectNode toJson(PrivateKeys keys) {

@@ -3,12 +3,16 @@ package org.tallystick.transport.config;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.proof.EpochProof;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -76,11 +80,16 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         });
     }
 
+    /** It lists the founding members and groups, and then the proof of each change. */
     public void write(Path file) {
+        new RosterFile(roster.asFounded(), signatures).write(file, EpochProof.chainOf(roster));
+    }
+
+    private void write(Path file, List<EpochProof> chain) {
         ObjectNode json = JsonFile.newObject()
                 .put("name", roster.name())
                 .put("exchange", roster.exchange().toString())
-                .put("epoch", roster.epoch());
+                .put("epoch", chain.size());
         ArrayNode members = json.putArray("members");
         roster.members().forEach(member -> members.add(toJson(member)));
         ArrayNode groups = json.putArray("groups");
@@ -90,6 +99,11 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         }
         ArrayNode signed = json.putArray("signatures");
         signatures.forEach(signature -> signed.add(signature.toJson(roster)));
+        if (!chain.isEmpty()) {
+            ArrayNode changes = json.putArray("changes");
+            chain.forEach(
+                    link -> changes.addObject().put("proof", HexFormat.of().formatHex(link.encode())));
+        }
         JsonFile.write(file, json);
     }
 
@@ -99,15 +113,32 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
             RosterSignature signature = RosterSignature.parse(entry, roster);
             return checksSignatures ? signature.requireValid(entry, roster) : signature;
         };
-        return new RosterFile(roster, in.has("signatures") ? in.sections("signatures", parse) : List.of());
+        return new RosterFile(amend(in, roster), in.has("signatures") ? in.sections("signatures", parse) : List.of());
+    }
+
+    private static Roster amend(Section in, Roster founding) {
+        List<EpochProof> chain = in.has("changes")
+                ? in.sections(
+                        "changes",
+                        link -> ByteReader.decode(link.hexUpTo("proof", EpochProof.MAX_BYTES), EpochProof::read))
+                : List.of();
+        Roster latest;
+        try {
+            latest = EpochProof.extend(founding, chain);
+        } catch (InvalidProofException e) {
+            throw in.wrong(
+                    "changes",
+                    "are not proven: " + e.getMessage() + ". Get a fresh copy, or start from the founding roster");
+        }
+        if (in.integer("epoch", 0, Integer.MAX_VALUE) != latest.epoch()) {
+            throw in.wrong("epoch", "must be " + latest.epoch() + ", the number of changes that the file proves");
+        }
+        return latest;
     }
 
     private static Roster parseRoster(Section in) {
         Digest exchange = Digest.of(in.hex("exchange", Digest.BYTES));
-        if (in.integer("epoch", 0, Integer.MAX_VALUE) != 0) {
-            // Nothing would tie a later epoch's keys to the exchange's hash.
-            throw in.wrong("epoch", "must be 0: this release knows only an exchange's founding roster");
-        }
+
         Roster roster = Roster.founding(
                 in.text("name"),
                 in.sections("members", RosterFile::parseMember),

@@ -1,6 +1,7 @@
 package org.tallystick.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -80,6 +81,23 @@ public final class Section {
             throw wrong(name, "must be " + 2 * bytes + " hexadecimal digits");
         }
         return HexFormat.of().parseHex(text);
+    }
+
+    public byte[] hexUpTo(String name, int maxBytes) {
+        int digits = text(name).length();
+        if (digits > 2 * maxBytes) {
+            throw wrong(name, "is too long");
+        }
+        return hex(name, digits / 2);
+    }
+
+    ObjectNode whole() {
+        node.fieldNames().forEachRemaining(known::add);
+        return (ObjectNode) node;
+    }
+
+    Path file() {
+        return file;
     }
 
     public Address address(String name) {

@@ -1,0 +1,85 @@
+package org.tallystick.consensus.durable;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * Adds an {@link Anchor} to each stored certificate that may have too few keys left in use to stand alone. It does nothing
+ * until more than f nodes of the group have had new keys. It may wait for the disk.
+ */
+public final class Anchors {
+    private final History history;
+    private final Supplier<Roster> rosters;
+
+    public Anchors(History history, Supplier<Roster> rosters) {
+        this.history = history;
+        this.rosters = rosters;
+    }
+
+    public CertifiedRange addTo(CertifiedRange range) {
+        Anchor anchor = anchorFor(range.last().header(), range.certificate());
+        return anchor == null
+                ? range
+                : new CertifiedRange(range.batches(), range.certificate().with(anchor));
+    }
+
+    /** @param prefix that with which the range was read */
+    public EncodedRange addTo(EncodedRange range, Encodable prefix) {
+        Roster roster = rosters.get();
+        if (roster.epoch() <= roster.group(0).maxFaulty()) {
+            return range;
+        }
+        byte[] bytes = range.bytes();
+        int batchesAt = prefix.encode().length + Integer.BYTES;
+        int certificateAt = batchesAt + range.sizeBytes();
+        BatchHeader first = BatchHeader.read(new ByteReader(bytes, batchesAt, BatchHeader.BYTES));
+        QuorumProof certificate = QuorumProof.read(new ByteReader(bytes, certificateAt, bytes.length - certificateAt));
+        Anchor anchor = anchorFor(first, certificate);
+        if (anchor == null) {
+            return range;
+        }
+        byte[] tail = certificate.with(anchor).encode();
+        byte[] anchored = new ByteWriter(certificateAt + tail.length)
+                .raw(bytes, 0, certificateAt)
+                .raw(tail)
+                .array();
+        return new EncodedRange(anchored, range.lastHeight(), range.sizeBytes());
+    }
+
+    /**
+     * Null if none is needed, or if no checkpoint covers the batch yet.
+     *
+     * @param header that of the certified batch, or of an earlier one
+     */
+    private @Nullable Anchor anchorFor(BatchHeader header, QuorumProof certificate) {
+        Roster roster = rosters.get();
+        int maxFaulty = roster.group(0).maxFaulty();
+        if (roster.epoch() - header.epoch() <= maxFaulty || surelyInUse(roster, header, certificate) > maxFaulty) {
+            return null;
+        }
+        long height = certificate.leaf().height();
+        return history.checkpoint(header.partition())
+                .filter(latest -> height <= latest.checkpoint().here().height())
+                .flatMap(latest -> history.proveHistory(
+                                header.partition(),
+                                height,
+                                latest.checkpoint().here().height())
+                        .map(path -> new Anchor(path, latest)))
+                .orElse(null);
+    }
+
+    /** Without checking a signature: a node that has had one key since the batch's epoch has signed with that. */
+    private static long surelyInUse(Roster roster, BatchHeader header, QuorumProof certificate) {
+        return certificate.votes().stream()
+                .filter(vote -> roster.keyEpoch(header.group(), vote.signer()) <= header.epoch())
+                .count();
+    }
+}

@@ -1,0 +1,24 @@
+package org.tallystick.ledger.roster;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.Encodable;
+
+/**
+ * A change that has taken effect.
+ *
+ * @param height that of the governance batch that enacted it. A batch judged under this height or a later one is of its epoch
+ * @param proof what shows it to somebody who has the roster before it. Null where it was read from the governance log
+ */
+public record Amendment(
+        SeatChange change, long height, @Nullable Encodable proof) {
+    /** One change has many proofs, as any quorum may certify it. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Amendment that && height == that.height && change.equals(that.change);
+    }
+
+    @Override
+    public int hashCode() {
+        return change.hashCode();
+    }
+}

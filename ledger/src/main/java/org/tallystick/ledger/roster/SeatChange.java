@@ -1,0 +1,64 @@
+package org.tallystick.ledger.roster;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/**
+ * What begins an epoch: new keys, machines or a new holder for one seat. The number of seats never changes.
+ *
+ * @param holder the seat's member from then on. It may be the same
+ * @param keepsCredentials whether apps may go on using what the seat's earlier authority keys have issued
+ * @param nodes those that change, by rising group
+ */
+public record SeatChange(int epoch, int member, Member holder, boolean keepsCredentials, List<Node> nodes)
+        implements Encodable {
+    /** Every verifier may have to check the whole chain of them. */
+    public static final int MAX_EPOCH = 1000;
+
+    private static final int MAX_NODES = 1000;
+
+    public record Node(int group, NodeEntry entry) implements Encodable {
+        private static Node read(ByteReader in) {
+            return new Node(in.u16(), NodeEntry.read(in));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u16(group).put(entry);
+        }
+    }
+
+    public SeatChange {
+        nodes = List.copyOf(nodes);
+        require(epoch >= 1 && epoch <= MAX_EPOCH, "a roster can change 1,000 times at most");
+        for (int i = 1; i < nodes.size(); i++) {
+            require(
+                    nodes.get(i - 1).group() < nodes.get(i).group(),
+                    "a change must list its groups in order, each once");
+        }
+    }
+
+    /** Null if the seat's node in that group stays as it is. */
+    public @Nullable NodeEntry nodeIn(int group) {
+        for (Node node : nodes) {
+            if (node.group() == group) {
+                return node.entry();
+            }
+        }
+        return null;
+    }
+
+    public static SeatChange read(ByteReader in) {
+        return new SeatChange(in.u32(), in.u8(), Member.read(in), in.bool(), in.list(MAX_NODES, Node::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u32(epoch).u8(member).put(holder).bool(keepsCredentials).list(nodes);
+    }
+}
