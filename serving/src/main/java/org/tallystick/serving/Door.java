@@ -1,8 +1,9 @@
 package org.tallystick.serving;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
@@ -40,6 +41,12 @@ final class Door {
 
     private static final double EARNINGS_MEMORY_MICROS = 2_000_000;
 
+    private record Place(Intake intake, long seniorityMicros) {
+        Place(Intake intake) {
+            this(intake, intake.seniorityMicros());
+        }
+    }
+
     final Window ordinary;
     final Window bulk;
     final UsualDelay usualDelay;
@@ -50,8 +57,9 @@ final class Door {
     private final int ordinaryFloorBytes;
     private final int bulkFloorBytes;
     private final long maxWaitingBytes;
-    /** Connections whose next slice is within their share. They take turns. */
-    private final ArrayDeque<Intake> ordinaryQueue = new ArrayDeque<>();
+    /** Connections whose next slice is ordinary. The oldest goes first, which keeps the longest wait shortest. */
+    private final PriorityQueue<Place> ordinaryQueue =
+            new PriorityQueue<>(Comparator.comparingLong(Place::seniorityMicros));
     /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */
     private final List<Intake> bulkQueue = new ArrayList<>();
 
@@ -95,8 +103,8 @@ final class Door {
     /** From arrival to certificate, at present. A slice that others have overtaken is its leader's affair, and not counted. */
     long longestWaitMicros() {
         long sinceMicros = shard.nowMicros;
-        for (Intake intake : ordinaryQueue) {
-            sinceMicros = Math.min(sinceMicros, intake.waitingSinceMicros());
+        for (Place place : ordinaryQueue) {
+            sinceMicros = Math.min(sinceMicros, place.intake.waitingSinceMicros());
         }
         for (Intake intake : bulkQueue) {
             sinceMicros = Math.min(sinceMicros, intake.waitingSinceMicros());
@@ -106,7 +114,7 @@ final class Door {
 
     void enqueue(Intake intake) {
         if (intake.isNextOrdinary()) {
-            ordinaryQueue.add(intake);
+            ordinaryQueue.add(new Place(intake));
         } else {
             bulkQueue.add(intake);
         }
@@ -115,7 +123,7 @@ final class Door {
 
     void leave(Intake intake) {
         if (!bulkQueue.remove(intake)) {
-            ordinaryQueue.remove(intake);
+            ordinaryQueue.removeIf(place -> place.intake.equals(intake));
         }
     }
 
@@ -143,14 +151,14 @@ final class Door {
         bulk.advanceTo(shard.nowMicros);
         for (int i = bulkQueue.size() - 1; i >= 0; i--) {
             if (bulkQueue.get(i).isNextOrdinary()) {
-                ordinaryQueue.add(bulkQueue.remove(i));
+                ordinaryQueue.add(new Place(bulkQueue.remove(i)));
             }
         }
         while (true) {
             if (!ordinaryQueue.isEmpty() && ordinary.hasRoom()) {
-                ordinaryQueue.remove().admitShare();
+                ordinaryQueue.remove().intake.admitNext(ordinary);
             } else if (!bulkQueue.isEmpty() && bulk.hasRoom()) {
-                bulkQueue.remove(indexOfLeastServed()).admitOneInBulk();
+                bulkQueue.remove(indexOfLeastServed()).admitNext(bulk);
             } else {
                 return;
             }
@@ -192,7 +200,7 @@ final class Door {
         shard.readClock();
         admit();
         if (++ticks % TICKS_PER_SIGN_OF_LIFE == 0) {
-            ordinaryQueue.forEach(Intake::showSignOfLife);
+            ordinaryQueue.forEach(place -> place.intake.showSignOfLife());
             bulkQueue.forEach(Intake::showSignOfLife);
         }
         isTickSet = false;

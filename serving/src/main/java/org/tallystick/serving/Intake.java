@@ -23,7 +23,11 @@ final class Intake {
     /** Less than it takes an ordinary slice to be overtaken. */
     private static final long SLOW_MICROS = 100_000;
 
-    private record Arrival(Authentic slice, long atMicros) {}
+    /** A client that says more gains no more. */
+    private static final long MAX_AGE_MICROS = 30_000_000;
+
+    /** @param ageMicros how long it had waited in the client by then, on the client's word */
+    private record Arrival(Authentic slice, long atMicros, long ageMicros) {}
 
     long bulkBytes;
 
@@ -49,7 +53,7 @@ final class Intake {
     }
 
     /** False if there is no room for it even to wait. */
-    boolean offer(Authentic slice) {
+    boolean offer(Authentic slice, long ageMicros) {
         shard.reassurance.start();
         int costBytes = costOf(slice);
         boolean isOrdinary = isOrdinary(slice);
@@ -67,7 +71,7 @@ final class Intake {
         if (door.isFull()) {
             return false;
         }
-        waiting.put(digest, new Arrival(slice, shard.nowMicros));
+        waiting.put(digest, new Arrival(slice, shard.nowMicros, Math.min(ageMicros, MAX_AGE_MICROS)));
         countWaiting(costBytes);
         shard.counters.slicesHeld.increment();
         if (waiting.size() == 1) {
@@ -96,35 +100,29 @@ final class Intake {
         return waiting.firstEntry().getValue().atMicros;
     }
 
+    /**
+     * Since when its next slice counts as waiting. A client keeps only so much unanswered, so a busy one does most of its
+     * waiting in its own buffer. Its word for that moves only its habit forward, and none but its own member's apps back.
+     */
+    long seniorityMicros() {
+        Arrival next = waiting.firstEntry().getValue();
+        boolean isHabit = habit.covers(next.slice.submission().sizeBytes(), shard.nowMicros);
+        return next.atMicros - (isHabit ? next.ageMicros : 0);
+    }
+
     boolean isNextOrdinary() {
         return isOrdinary(waiting.firstEntry().getValue().slice);
     }
 
-    /** Its turn at the ordinary window. Were it one slice a turn, a busy publisher would wait many turns. */
-    void admitShare() {
-        do {
-            admitNext(door.ordinary);
-        } while (!waiting.isEmpty() && isNextOrdinary());
-        queueAgain();
-    }
-
-    void admitOneInBulk() {
-        admitNext(door.bulk);
-        queueAgain();
-    }
-
-    private void queueAgain() {
-        if (!waiting.isEmpty()) {
-            door.enqueue(this);
-        }
-    }
-
-    private void admitNext(Window window) {
+    void admitNext(Window window) {
         Authentic slice = waiting.pollFirstEntry().getValue().slice;
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
         if (!submit(slice, costBytes, window)) {
             session.publishing.refuse(slice.submission().header(), Refusal.BUSY);
+        }
+        if (!waiting.isEmpty()) {
+            door.enqueue(this);
         }
     }
 

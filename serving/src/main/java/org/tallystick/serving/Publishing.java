@@ -37,13 +37,13 @@ final class Publishing {
         this.intake = new Intake(session, shard.doors[app.member()]);
     }
 
-    void publish(List<Submission> submissions) {
+    void publish(List<Submission> submissions, long ageMicros) {
         shard.readClock();
         Refusal refusal = null;
         for (Submission submission : submissions) {
             // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.
             if (refusal == null) {
-                refusal = submit(submission);
+                refusal = submit(submission, ageMicros);
             }
             if (refusal != null) {
                 refuse(submission.header(), refusal);
@@ -55,7 +55,7 @@ final class Publishing {
         }
     }
 
-    private @Nullable Refusal submit(Submission submission) {
+    private @Nullable Refusal submit(Submission submission, long ageMicros) {
         PublisherId publisher = submission.header().publisher();
         if (!publisher.app().equals(app)) {
             return Refusal.NOT_AUTHENTIC;
@@ -76,7 +76,7 @@ final class Publishing {
         Verdict verdict = shard.inspector.inspect(
                 submission, shard.heights.checksSignatures(submission.header().partition()));
         if (verdict instanceof Authentic slice) {
-            return intake.offer(slice) ? null : Refusal.BUSY;
+            return intake.offer(slice, ageMicros) ? null : Refusal.BUSY;
         }
         forgeries++;
         return verdict == Verdict.Declined.UNCHECKED ? Refusal.BUSY : Refusal.NOT_AUTHENTIC;

@@ -51,7 +51,7 @@ public final class Session {
             return;
         }
         switch (request) {
-            case ToNode.Publish publish -> publishing.publish(publish.submissions());
+            case ToNode.Publish publish -> publishing.publish(publish.submissions(), publish.ageMillis() * 1000L);
             case ToNode.Subscribe subscribe -> subscriptions.subscribe(subscribe);
             case ToNode.Unsubscribe unsubscribe -> unsubscribe.partitions().forEach(subscriptions::unsubscribe);
             case ToNode.Credit credit -> subscriptions.addCredit(credit.bytes());

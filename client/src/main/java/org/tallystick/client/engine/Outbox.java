@@ -221,9 +221,10 @@ final class Outbox implements Traffic {
         signedAtMicros = context.now();
     }
 
-    private static void transmit(Link to, List<Flight> toSend) {
+    private void transmit(Link to, List<Flight> toSend) {
         var request = new ArrayList<Submission>(toSend.size());
         int bytes = 0;
+        long oldestMicros = context.now();
         for (Flight flight : toSend) {
             flight.isSent = true;
             if (flight.logged != null) {
@@ -231,15 +232,21 @@ final class Outbox implements Traffic {
             }
             request.add(Objects.requireNonNull(flight.submission));
             bytes += flight.costBytes();
+            oldestMicros = Math.min(oldestMicros, flight.messages.get(0).acceptedAtMicros);
             if (bytes >= MAX_REQUEST_BYTES) {
-                to.send(new ToNode.Publish(request));
+                to.send(new ToNode.Publish(request, millisSince(oldestMicros)));
+                oldestMicros = context.now();
                 request = new ArrayList<>();
                 bytes = 0;
             }
         }
         if (!request.isEmpty()) {
-            to.send(new ToNode.Publish(request));
+            to.send(new ToNode.Publish(request, millisSince(oldestMicros)));
         }
+    }
+
+    private int millisSince(long micros) {
+        return (int) Math.min(Integer.MAX_VALUE, (context.now() - micros) / Agenda.MILLIS);
     }
 
     private void sendAllAgain() {
