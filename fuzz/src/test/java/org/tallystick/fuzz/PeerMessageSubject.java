@@ -11,10 +11,12 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.WaitReport;
 
 /** Any bytes from a peer, through the decoder and the inspector. Slices and history that pass must be the true ones. */
 final class PeerMessageSubject implements Subject {
@@ -30,6 +32,13 @@ final class PeerMessageSubject implements Subject {
         CertifiedRange range = Recording.HONEST.ranges().getLast();
         messages.add(new HistoryReply(1, List.of(range)));
         messages.add(new LockChain(range.certificate(), range.batches()));
+        messages.add(new Waiting(WaitReport.sign(
+                Recording.FOUNDERS.roster(),
+                0,
+                1,
+                Recording.FOUNDERS.nodeKeys(1).signing(),
+                1,
+                900)));
         for (PeerMessage message : Recording.HONEST.peerMessages) {
             if (message instanceof Relay relay) {
                 var first = relay.submissions().getFirst();

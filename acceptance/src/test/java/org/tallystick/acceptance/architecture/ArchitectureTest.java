@@ -139,7 +139,8 @@ class ArchitectureTest {
     void inShippedCodeNothingElseSignsWithoutBeingListedHere() {
         assertThat(shippedClassesThatUse(SigningKey.class, "sign"))
                 .extracting(name -> name.substring(name.lastIndexOf('.') + 1))
-                .containsExactlyInAnyOrder("Envelope", "Authorship", "Credential", "Claim", "RosterSignature");
+                .containsExactlyInAnyOrder(
+                        "Envelope", "Authorship", "Credential", "Claim", "RosterSignature", "WaitReport");
     }
 
     private static List<String> shippedClassesThatUse(Class<?> owner, String method) {
