@@ -37,7 +37,7 @@ final class Door {
      * In an overload each window gets a part of the capacity in proportion to its floor. So the floor is at least what
      * usually passes in this time, or a busy member's clients would do all the waiting.
      */
-    private static final long HABITUAL_FLOOR_MICROS = 100_000;
+    private static final long HABITUAL_FLOOR_MICROS = 200_000;
 
     private static final double EARNINGS_MEMORY_MICROS = 2_000_000;
 
@@ -169,8 +169,11 @@ final class Door {
     private void resizeBulk() {
         earnedBytes /= 1 + (shard.nowMicros - resizedAtMicros) / EARNINGS_MEMORY_MICROS;
         resizedAtMicros = shard.nowMicros;
+        long floorBytes = Math.min(blend(ordinaryFloorBytes, bulkFloorBytes), bulkFloorBytes + (long) earnedBytes);
+        // Where even habits have to wait, it gives way to them.
+        long excessMicros = Math.max(usualDelay.excessMicros(shard.nowMicros), ORDINARY_SLACK_MICROS);
         bulk.resize(
-                Math.min(blend(ordinaryFloorBytes, bulkFloorBytes), bulkFloorBytes + (long) earnedBytes),
+                Math.max(bulkFloorBytes, floorBytes * ORDINARY_SLACK_MICROS / excessMicros),
                 blend(ORDINARY_SLACK_MICROS, BULK_SLACK_MICROS));
     }
 
