@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ final class RelayGates {
 
     private final Context context;
     private final Gate[][][] gates;
-    private final Map<Backlog.Request, Gate> takenUp = new IdentityHashMap<>();
+    private final IdentityHashMap<Backlog.Request, Gate> takenUp = new IdentityHashMap<>();
     private final Set<Gate> crowded = new LinkedHashSet<>();
     private @Nullable Gate resuming;
     private long leaderChanges;
