@@ -2,11 +2,14 @@ package org.tallystick.bench.load;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.tallystick.bench.broker.Clients.Identity;
 import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
+import org.tallystick.bench.workload.Workload;
 
 /** The clients of one load process. */
 record Share(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
@@ -23,11 +26,23 @@ record Share(List<PublisherPlan> publishers, List<SubscriberPlan> subscribers) {
                 List<SubscriberPlan> subscribers =
                         layout.subscribers().stream().filter(cohort::holds).toList();
                 return new Share(
-                        deal(busiestFirst, hand, cohort.processes()), deal(subscribers, hand, cohort.processes()));
+                        deal(busiestFirst, PublisherPlan::identity, hand, cohort.processes()),
+                        deal(subscribers, SubscriberPlan::identity, hand, cohort.processes()));
             }
             hand -= cohort.processes();
         }
         throw new IllegalArgumentException("This run has no load process " + process + ".");
+    }
+
+    /** If the members can have as many processes each, every process gets one member's clients, and can run at its site. */
+    private static <T> List<T> deal(List<T> all, Function<T, Identity> identity, int hand, int hands) {
+        if (hands % Workload.MEMBERS != 0) {
+            return deal(all, hand, hands);
+        }
+        List<T> ofOneHome = all.stream()
+                .filter(client -> identity.apply(client).home() == hand % Workload.MEMBERS)
+                .toList();
+        return deal(ofOneHome, hand / Workload.MEMBERS, hands / Workload.MEMBERS);
     }
 
     private static <T> List<T> deal(List<T> all, int hand, int hands) {
