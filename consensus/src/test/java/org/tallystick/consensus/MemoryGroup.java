@@ -229,6 +229,7 @@ final class MemoryGroup {
         final List<SliceHeader> passed = new ArrayList<>();
         boolean isUp = true;
         long heldBytes;
+        long syncMicros = TRIP_MICROS;
         /** What it sends before then arrives only after. */
         long holdsBackUntil;
         /** Sees all that the replica sends, and may keep it back. */
@@ -306,7 +307,7 @@ final class MemoryGroup {
 
         @Override
         public void flush(Flush flush) {
-            later(TRIP_MICROS, () -> {
+            later(syncMicros, () -> {
                 List<Envelope> envelopes = notary.seal(flush);
                 envelopes.forEach(this::broadcast);
                 replica.onFlushed(envelopes);
