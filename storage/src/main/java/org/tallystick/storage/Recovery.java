@@ -3,6 +3,7 @@ package org.tallystick.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.roster.Roster;
@@ -16,6 +17,7 @@ import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalRepair;
 import org.tallystick.storage.journal.JournalScanner;
 import org.tallystick.storage.journal.JournalWriter;
+import org.tallystick.storage.journal.Replay;
 import org.tallystick.storage.journal.Stamp;
 import org.tallystick.storage.state.Memory;
 import org.tallystick.storage.state.StateFiles;
@@ -46,7 +48,7 @@ final class Recovery {
         this.repair = new JournalRepair(disk);
     }
 
-    Outcome run(Roster roster, KeyValueStore index) throws IOException {
+    Outcome run(Roster roster, KeyValueStore index, Executor helpers) throws IOException {
         SealedFile.deleteDrafts(disk);
         repair.syncWhatIsThere();
         var spares = new Spares(disk, options.spareBytes());
@@ -56,7 +58,8 @@ final class Recovery {
         var journal = new JournalScanner(disk, stamp, memory.publisherNumbers());
         FrameHeader last = saved.lastFrame();
         long unsavedBytes = 0;
-        for (Frame frame = journal.next(last); frame != null; frame = journal.next(last)) {
+        var replay = new Replay(journal, last, helpers);
+        for (Frame frame = replay.next(); frame != null; frame = replay.next()) {
             last = frame.header();
             memory.add(frame);
             memory.catchUp();

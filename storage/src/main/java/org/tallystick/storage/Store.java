@@ -103,7 +103,8 @@ public final class Store implements Journal, History, AutoCloseable {
             Consumer<String> notes) {
         try {
             var recovery = new Recovery(disk, Stamp.claim(disk, seat, random), options, notes);
-            return new Store(disk, seat, index, recovery.run(seat.roster(), index), options, background, notes);
+            return new Store(
+                    disk, seat, index, recovery.run(seat.roster(), index, background), options, background, notes);
         } catch (IOException | MalformedException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
         }

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.Stamp;
@@ -43,6 +44,24 @@ class StoreTest {
 
         assertThat(machine.start().height(1)).isEqualTo(1000);
         assertThat(machine.disk.bytesRead).isLessThan(60_000);
+    }
+
+    @Test
+    void aFrameMayBeDecodedAheadOfTheOneThatNumbersItsPublisher() {
+        machine.options = new StoreOptions(4096, Limits.MIB, 0, 100 * Limits.MIB);
+        var value = new byte[32 * Limits.KIB];
+        List<Batch> batches = IntStream.range(0, 20)
+                .mapToObj(i -> traffic.batch(1, i / 4, value))
+                .toList();
+        machine.run(
+                batches.stream().map(batch -> traffic.certified(List.of(batch))).toList());
+        machine.losePower();
+
+        Store eager = Store.open(
+                machine.disk, machine.index, Samples.SEAT, machine.options, Runnable::run, machine.random, _ -> {});
+
+        assertThat(eager.read(1, 19, 1).orElseThrow().last().hash())
+                .isEqualTo(batches.getLast().hash());
     }
 
     @Test

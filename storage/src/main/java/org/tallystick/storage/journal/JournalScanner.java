@@ -17,12 +17,16 @@ import org.tallystick.storage.device.Disk;
 public final class JournalScanner {
     private static final int SEARCH_BYTES = 64 * Limits.KIB;
 
+    /** A frame that has passed its checksums. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Intact(FrameHeader header, byte[] body) {}
+
     private final Disk disk;
     private final long salt;
     private final PublisherNumbers publishers;
     private final NavigableMap<Integer, Long> sizes;
 
-    /** @param publishers as of the frame before the one that is asked for */
+    /** @param publishers as of the frame before the one that is decoded */
     public JournalScanner(Disk disk, Stamp stamp, PublisherNumbers publishers) throws IOException {
         this.publishers = publishers;
         this.disk = disk;
@@ -31,7 +35,8 @@ public final class JournalScanner {
     }
 
     /** The intact frame that follows {@code previous}, if there is one. */
-    public @Nullable Frame next(FrameHeader previous) throws IOException {
+    @Nullable
+    Intact next(FrameHeader previous) throws IOException {
         FrameHeader header = headerAt(previous.end());
         if (header == null) {
             header = headerAt(Segments.position(Segments.segmentOf(previous.end()) + 1, 0));
@@ -42,7 +47,7 @@ public final class JournalScanner {
             return null;
         }
         byte[] body = Segments.read(disk, header.position() + FrameHeader.BYTES, header.bodyBytes());
-        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? decode(header, body) : null;
+        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? new Intact(header, body) : null;
     }
 
     /** Describes the evidence, if there is any, that something after {@code last} was synced and is gone. */
@@ -98,7 +103,10 @@ public final class JournalScanner {
                 : null;
     }
 
-    private Frame decode(FrameHeader header, byte[] body) {
+    /** Any thread may call this. */
+    Frame decode(Intact frame) {
+        FrameHeader header = frame.header;
+        byte[] body = frame.body;
         var in = new ByteReader(body);
         var codec = new RecordCodec(publishers);
         var records = new ArrayList<JournalRecord>();
