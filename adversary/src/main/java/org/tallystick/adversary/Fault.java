@@ -35,7 +35,9 @@ public enum Fault {
     /** Fires for each relay or proposal that was sent to a peer without its tags. */
     STRIP_TAGS,
     /** Fires for each message of a flood of bad signatures that never pauses. */
-    FORGE;
+    FORGE,
+    /** Fires for each proposal sent to a peer with a slice that this member had refused as forbidden. */
+    SMUGGLE;
 
     /** The fault that a workload's {@code do} names. */
     public static Fault named(String name) {
@@ -61,7 +63,7 @@ public enum Fault {
     public boolean isLie() {
         return switch (this) {
             case PAUSE, CRASH, WIPE, RESTART, ISOLATE, SLOW_DISK -> false;
-            case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE -> true;
+            case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
         };
     }
 }

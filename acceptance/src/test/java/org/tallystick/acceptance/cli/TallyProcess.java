@@ -78,6 +78,17 @@ final class TallyProcess implements AutoCloseable {
         return this;
     }
 
+    Result typeUntilItExits(String line) {
+        for (long deadline = System.nanoTime() + PATIENCE.toNanos();
+                process.isAlive() && System.nanoTime() - deadline < 0; ) {
+            type(line);
+            process.onExit()
+                    .completeOnTimeout(process, 100, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        return finish();
+    }
+
     TallyProcess awaitOutput(String text) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {

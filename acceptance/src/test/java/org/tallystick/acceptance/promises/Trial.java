@@ -48,8 +48,7 @@ import org.tallystick.transport.config.RosterFile;
 
 /** A fresh exchange of real processes, its clients, and the record of what they sent and got back. */
 final class Trial implements AutoCloseable {
-    private static final List<String> NODE_OPTIONS =
-            List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
+    static final List<String> NODE_OPTIONS = List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
 
     final FaultyExchange exchange;
     final Recorder recorder;

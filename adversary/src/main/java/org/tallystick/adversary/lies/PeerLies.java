@@ -26,7 +26,10 @@ public final class PeerLies {
     private final Equivocator equivocator;
     private final Spammer spammer;
 
+    private final Smuggler smuggler;
+
     public PeerLies(Liar liar, Spammer spammer) {
+        this.smuggler = new Smuggler(liar.switches());
         this.liar = liar;
         this.forger = new Forger(liar);
         this.trims = new TrimForger(liar);
@@ -50,8 +53,15 @@ public final class PeerLies {
         return message;
     }
 
+    public Smuggler smuggler() {
+        return smuggler;
+    }
+
     /** Learns from a message that the node sends. */
     public void overhear(PeerMessage message) {
+        if (message instanceof Proposal proposal) {
+            smuggler.overhear(proposal);
+        }
         if (message instanceof Envelope || isFlooding()) {
             spammer.overhear(message);
         }
@@ -79,6 +89,7 @@ public final class PeerLies {
             when switches.isOn(Fault.TAMPER) && !reply.ranges().isEmpty() -> tampered(reply);
             case LockChain chain
             when switches.isOn(Fault.TAMPER) && !chain.batches().isEmpty() -> tampered(chain);
+            case Proposal proposal when switches.isOn(Fault.SMUGGLE) -> smuggler.retell(proposal);
             case Proposal proposal when switches.isOn(Fault.STRIP_TAGS) -> withoutTags(proposal);
             case Relay relay when switches.isOn(Fault.STRIP_TAGS) -> withoutTags(relay);
             default -> message;

@@ -68,6 +68,7 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.EQUIVOCATE)
                 && !switches.isOn(Fault.TAMPER)
                 && !switches.isOn(Fault.STRIP_TAGS)
+                && !switches.isOn(Fault.SMUGGLE)
                 && areEmpty(lane);
     }
 

@@ -73,13 +73,20 @@ final class FaultyWiring implements Wiring {
 
     @Override
     public Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
-        return linkOf(app, network)::answer;
+        FaultyClientLink link = linkOf(app, network);
+        return answer -> {
+            lies.smuggler().overhear(answer);
+            link.answer(answer);
+        };
     }
 
     @Override
     public Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
         FaultyClientLink link = linkOf(app, network);
-        return request -> link.request(request, node);
+        return request -> {
+            lies.smuggler().overhear(request);
+            link.request(request, node);
+        };
     }
 
     private FaultyClientLink linkOf(AppId app, Consumer<ToClient> network) {

@@ -65,7 +65,7 @@ public final class Judgement {
         return switch (fault.action()) {
             case PAUSE, CRASH, WIPE, RESTART -> Fault.Effect.DOWN;
             case ISOLATE -> Fault.Effect.ISOLATED;
-            case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE ->
+            case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE ->
                 Fault.Effect.MISBEHAVING;
         };
     }

@@ -13,10 +13,12 @@ import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.ProofCache;
@@ -50,13 +52,32 @@ final class TallystickClients implements Clients {
 
     @Override
     public void createTopics() throws IOException, InterruptedException {
-        try (TallyClient client = connect(new Identity("topic-creator", 0), clientOptions)) {
-            List<CompletableFuture<TopicCreation>> creations = options.topics().stream()
+        // One member owns as many as its limits allow, and then the next.
+        long maxPartitions =
+                Limit.PARTITIONS.atFounding() * exchange.roster().groups().size();
+        var share = new ArrayList<TopicSpec>();
+        int member = 0;
+        long sharePartitions = 0;
+        for (TopicSpec topic : options.topics()) {
+            if (share.size() == Limit.TOPICS.atFounding() || sharePartitions + topic.partitions() > maxPartitions) {
+                createTopics(share, member++ % exchange.size());
+                share.clear();
+                sharePartitions = 0;
+            }
+            share.add(topic);
+            sharePartitions += topic.partitions();
+        }
+        createTopics(share, member % exchange.size());
+    }
+
+    private void createTopics(List<TopicSpec> topics, int owner) throws IOException, InterruptedException {
+        try (TallyClient client = connect(new Identity("topic-creator", owner), clientOptions)) {
+            List<CompletableFuture<TopicCreation>> creations = topics.stream()
                     .map(topic -> client.createTopic(new CreateTopic(
                             topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
-                TopicSpec wanted = options.topics().get(i);
+                TopicSpec wanted = topics.get(i);
                 Topic created = creations.get(i).get().topic();
                 if (created.firstPartition() != TallystickTarget.partitionId(wanted.firstPartition())) {
                     throw new IOException(
