@@ -1,0 +1,159 @@
+// "Roster changes" in docs/protocol.md: the proofs that lead from one epoch to the next, and charters.
+
+import { checkCertificate, MOST_MEMBERS, type QuorumProof, readQuorumProof } from "./certificate.js";
+import { type Batch, readBatch } from "./log.js";
+import type { Keys, Roster } from "./roster.js";
+import { signedBytes, verifyEd25519 } from "./signature.js";
+import { Domain, H } from "./tree.js";
+import { type Bytes, hex, must, Reader, same, u8 } from "./wire.js";
+
+const MOST_EPOCHS = 1000;
+const MOST_NODES = 1000;
+const MOST_ENACTMENT_BYTES = 131_072;
+const REASON = /^[\u0020-\u007e\u00a0-\u061b\u061d-\u1fff\u2070-\ud7ff]{0,500}$/;
+
+export interface EpochProof {
+  epoch: number;
+  batch: Batch;
+  certificate: QuorumProof;
+}
+
+export interface Charter {
+  group: number;
+  nodes: Keys[];
+  signed: Bytes;
+  signatures: Bytes[];
+}
+
+export interface Setting {
+  changes: EpochProof[];
+  charter: Charter | undefined;
+}
+
+function readNode(reader: Reader): Keys {
+  const keys = { signing: reader.key(), agreement: reader.key() };
+  reader.times(2, () => {
+    const start = reader.position;
+    reader.text();
+    const hostBytes = reader.position - start - 2;
+    must(1 <= hostBytes && hostBytes <= 255 && reader.u16() !== 0, "an address is malformed");
+  });
+  return keys;
+}
+
+export function readCharter(reader: Reader): Charter {
+  const start = reader.position;
+  const group = reader.u16();
+  must(group !== 0, "a charter is for group 0");
+  const nodes = reader.list(4, MOST_MEMBERS, readNode);
+  return { group, nodes, signed: reader.since(start), signatures: reader.list(0, MOST_MEMBERS, () => reader.sig()) };
+}
+
+export function readEpochProof(reader: Reader): EpochProof {
+  return { epoch: reader.u32(), batch: readBatch(reader), certificate: readQuorumProof(reader, true) };
+}
+
+export function readSetting(reader: Reader): Setting {
+  return { changes: reader.list(0, MOST_EPOCHS, readEpochProof), charter: reader.option(readCharter) };
+}
+
+function readSeatMotion(reader: Reader) {
+  const start = reader.position;
+  reader.take(1 + 8); // proposer, nonce
+  const expiresAtMillis = reader.u64();
+  must(REASON.test(reader.text()), "a motion's reason is too long, or has hidden characters");
+  must(reader.u32() === 1 && reader.u8() === 32, "a motion is not for one change of a seat");
+  return {
+    expiresAtMillis,
+    epoch: reader.u32(),
+    member: reader.u8(),
+    holder: { name: reader.name(), authorityKey: reader.key() },
+    keepsCredentials: reader.bool(),
+    nodes: reader.list(0, MOST_NODES, () => ({ group: reader.u16(), keys: readNode(reader) })),
+    hash: H(Domain.motion, reader.since(start)),
+  };
+}
+
+type SeatMotion = ReturnType<typeof readSeatMotion>;
+
+function readApproval(reader: Reader) {
+  must(reader.u8() === 4, "an approval is not a vote");
+  const motion = reader.hash();
+  const member = reader.u8();
+  must(reader.u8() === 1, "a vote does not approve");
+  return { motion, member, signature: reader.sig() };
+}
+
+function readEnactment(reader: Reader) {
+  must(reader.u8() === 32, "the record is not an enactment");
+  return { motion: readSeatMotion(reader), approvals: reader.list(0, MOST_MEMBERS, readApproval) };
+}
+
+/** Rule 6. */
+function checkNewKeys(roster: Roster, motion: SeatMotion): void {
+  const used = new Set(roster.everyKey());
+  const claim = (key: Bytes) => {
+    must(!used.has(hex(key)), "a change brings back a key that has been used");
+    used.add(hex(key));
+  };
+  const present = roster.holder(motion.member);
+  const isNewHolder = motion.holder.name !== present.name;
+  if (isNewHolder) {
+    const isNameTaken = roster.everyHolder().some((holder) => holder.name === motion.holder.name);
+    must(!isNameTaken && !motion.keepsCredentials, "a new member takes over a name or credentials");
+  }
+  if (isNewHolder || !same(motion.holder.authorityKey, present.authorityKey)) claim(motion.holder.authorityKey);
+  motion.nodes.forEach(({ group, keys }, i) => {
+    must(group > (motion.nodes[i - 1]?.group ?? -1), "a change's nodes are out of order");
+    const now = roster.keysOf(group, motion.member);
+    if (!now || !same(now.signing, keys.signing) || !same(now.agreement, keys.agreement)) claim(keys.signing);
+  });
+}
+
+export function applyChange(roster: Roster, { epoch, batch, certificate }: EpochProof): Roster {
+  if (epoch <= roster.epoch) return roster;
+  must(epoch === roster.epoch + 1 && epoch <= MOST_EPOCHS, `the change to epoch ${roster.epoch + 1} is missing`);
+  const { header, slices } = batch;
+  must(header.partition === 0 && header.epoch === roster.epoch, "a change is not from the present governance log");
+  must(header.recordCount === 1, "a change is not alone in its batch");
+  const record = slices[0]!.records[0]!;
+  must(record.length <= MOST_ENACTMENT_BYTES, "an enactment is too large");
+  const { motion, approvals } = Reader.whole(record, readEnactment);
+  must(motion.epoch === epoch, "a change is for another epoch than its proof");
+  must(header.timeMillis <= motion.expiresAtMillis, "a change was enacted after it had expired");
+  checkNewKeys(roster, motion);
+
+  const voters = new Set(approvals.map((approval) => approval.member));
+  must(voters.size === approvals.length && voters.size >= roster.quorum, "a change has no quorum of approvals");
+  for (const { motion: approved, member, signature } of approvals) {
+    const vote = signedBytes("vote", roster.exchange, approved, u8(member), u8(1));
+    const { name, authorityKey } = roster.holder(member);
+    must(same(approved, motion.hash) && verifyEd25519(authorityKey, vote, signature), `${name} did not approve`);
+  }
+  must(!certificate.anchor && checkCertificate(roster, header, certificate), "a change is not conclusively certified");
+
+  const nodes = new Map(motion.nodes.map(({ group, keys }) => [group, keys]));
+  return roster.withChange({ member: motion.member, holder: motion.holder, nodes, beganAtHeight: header.height });
+}
+
+/** The roster under which a file of this group is checked. */
+export function applySetting(known: Roster, { changes, charter }: Setting, group: number): Roster {
+  const roster = changes.reduce(applyChange, known);
+  const isFounding = group < roster.foundingGroups.length;
+  if (!charter) {
+    must(isFounding, `group ${group} is not in the roster, and has no charter`);
+    return roster;
+  }
+  must(charter.group === group && !isFounding, "the charter is not for the file's group, or that group needs none");
+  must(
+    charter.nodes.length === roster.seats && charter.signatures.length === roster.seats,
+    "the charter does not have a node and a signature for each member",
+  );
+  const message = signedBytes("charter", roster.exchange, charter.signed);
+  for (let epoch = 0; epoch <= roster.epoch; epoch++) {
+    const signed = (signature: Bytes, member: number) =>
+      verifyEd25519(roster.holder(member, epoch).authorityKey, message, signature);
+    if (charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes);
+  }
+  must(false, "the charter is not signed by all the members");
+}

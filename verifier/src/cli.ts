@@ -1,0 +1,41 @@
+#!/usr/bin/env node
+// tally-verify ROSTER FILE...   Prints one verdict a line. Exits 0 if all are valid, 1 if not, 2 if it could not check.
+
+import { closeSync, openSync, readFileSync, readSync } from "node:fs";
+import { check, Invalid, readRoster, type Source } from "./index.js";
+
+function sourceOfFile(descriptor: number): Source {
+  return (length) => {
+    const bytes = Buffer.allocUnsafe(length);
+    let filled = 0;
+    for (let read = -1; read !== 0 && filled < length; filled += read) {
+      read = readSync(descriptor, bytes, filled, length - filled, null);
+    }
+    return bytes.subarray(0, filled);
+  };
+}
+
+function main([rosterFile, ...files]: string[]): number {
+  if (!rosterFile || files.length === 0) {
+    console.error("Usage: tally-verify ROSTER FILE...\nChecks receipts, exports and evidence against a roster.");
+    return 2;
+  }
+  try {
+    const roster = readRoster(readFileSync(rosterFile, "utf8"));
+    console.error(`The roster's fingerprint is ${roster.fingerprint}. Compare it with one that you trust.`);
+    const verdicts = files.map((file) => {
+      const descriptor = openSync(file, "r");
+      const verdict = check(sourceOfFile(descriptor), roster);
+      closeSync(descriptor);
+      console.log(JSON.stringify({ file, ...verdict }));
+      return verdict;
+    });
+    return verdicts.every((verdict) => verdict.valid) ? 0 : 1;
+  } catch (error) {
+    const { message } = error as Error;
+    console.error(error instanceof Invalid ? `${rosterFile} is not a roster: ${message}.` : `Cannot check: ${message}`);
+    return 2;
+  }
+}
+
+process.exitCode = main(process.argv.slice(2));

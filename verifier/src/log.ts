@@ -1,0 +1,193 @@
+// Slices, batches and checkpoints: "The log" and "Checkpoints" in docs/protocol.md.
+
+import { signedBytes, verifyEd25519 } from "./signature.js";
+import { climb, Domain, H, leafHash, type Path, readPath, rootOf } from "./tree.js";
+import { type Bytes, concat, must, Reader, same, u16, u32 } from "./wire.js";
+
+export const MOST_RECORD_BYTES = 1_114_112;
+const MOST_RECORDS = 4096;
+const MOST_SLICES = 4096;
+const MOST_BATCH_BYTES = 2_097_152;
+
+/** A `SliceHeader` with its `Authorship`. */
+export interface SignedSlice {
+  member: number;
+  app: string;
+  signingKey: Bytes;
+  instance: number;
+  partition: number;
+  firstSequence: bigint;
+  count: number;
+  recordsRoot: Bytes;
+  encodedHeader: Bytes;
+  authorship: { path: Path; signature: Bytes; encoded: Bytes };
+}
+
+export interface Slice extends SignedSlice {
+  records: Bytes[];
+}
+
+export interface Header {
+  group: number;
+  epoch: number;
+  partition: number;
+  height: bigint;
+  firstOffset: bigint;
+  recordCount: number;
+  sliceCount: number;
+  timeMillis: bigint;
+  governanceHeight: bigint;
+  slicesRoot: Bytes;
+  parent: Bytes;
+  hash: Bytes;
+}
+
+export interface Batch {
+  header: Header;
+  slices: Slice[];
+  length: number;
+}
+
+export interface Checkpoint {
+  /** Of `here`, the log up to the checkpoint's parent. */
+  height: bigint;
+  historyRoot: Bytes;
+  hash: Bytes;
+}
+
+/** The fields that a `Slice` and a `SliceHeader` both begin with. */
+function readSliceStart(reader: Reader) {
+  const member = reader.u8();
+  const app = reader.name();
+  const signingKey = reader.key();
+  reader.key(); // agreement key
+  const instance = reader.u32();
+  const partition = reader.u32();
+  reader.u64(); // session
+  return { member, app, signingKey, instance, partition, firstSequence: reader.u64() };
+}
+
+function readAuthorship(reader: Reader): SignedSlice["authorship"] {
+  const start = reader.position;
+  return { path: readPath(reader), signature: reader.sig(), encoded: reader.since(start) };
+}
+
+export function readSignedSlice(reader: Reader): SignedSlice {
+  const start = reader.position;
+  return {
+    ...readSliceStart(reader),
+    count: reader.u16(),
+    recordsRoot: reader.hash(),
+    encodedHeader: reader.since(start),
+    authorship: readAuthorship(reader),
+  };
+}
+
+function readSlice(reader: Reader): Slice {
+  const start = reader.position;
+  const fields = readSliceStart(reader);
+  const encodedFields = reader.since(start);
+  const authorship = readAuthorship(reader);
+  const body = reader.bytes();
+  must(body.length <= MOST_RECORD_BYTES + 4, "a slice is too large");
+  const records: Bytes[] = [];
+  const inBody = new Reader(body);
+  do {
+    must(records.length < MOST_RECORDS, "a slice has too many records");
+    records.push(inBody.bytes());
+  } while (!inBody.isAtEnd());
+  const recordsRoot = rootOf(records.map((record) => leafHash(record)));
+  const encodedHeader = concat(encodedFields, u16(records.length), recordsRoot);
+  return { ...fields, count: records.length, recordsRoot, encodedHeader, authorship, records };
+}
+
+/** The slice's leaf in its batch's tree. */
+export function sliceLeaf(slice: SignedSlice, recordsBefore: number): Bytes {
+  return leafHash(u32(recordsBefore), H(Domain.slice, slice.encodedHeader, slice.authorship.encoded));
+}
+
+export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes, seats: number): boolean {
+  const { path, signature } = slice.authorship;
+  const request = signedBytes("request", exchange, u16(path.size), climb(path, leafHash(slice.encodedHeader)));
+  return slice.member < seats && verifyEd25519(slice.signingKey, request, signature);
+}
+
+export function readHeader(reader: Reader): Header {
+  const start = reader.position;
+  return {
+    group: reader.u16(),
+    epoch: reader.u32(),
+    partition: reader.u32(),
+    height: reader.u64(),
+    firstOffset: reader.u64(),
+    recordCount: reader.u32(),
+    sliceCount: reader.u16(),
+    timeMillis: reader.u64(),
+    governanceHeight: reader.u64(),
+    slicesRoot: reader.hash(),
+    parent: reader.hash(),
+    hash: H(Domain.header, reader.since(start)),
+  };
+}
+
+export const nextOffset = (header: Header): bigint => header.firstOffset + BigInt(header.recordCount);
+
+export function requireChain(headers: Header[]): void {
+  headers.slice(1).forEach((header, i) => {
+    const before = headers[i]!;
+    must(
+      same(header.parent, before.hash) &&
+        header.partition === before.partition &&
+        header.height === before.height + 1n &&
+        header.firstOffset === nextOffset(before) &&
+        header.timeMillis >= before.timeMillis &&
+        header.governanceHeight >= before.governanceHeight,
+      `the batch at height ${header.height} does not follow the one before it`,
+    );
+  });
+}
+
+function readSnapshot(reader: Reader) {
+  reader.u32(); // partition
+  const height = reader.u64();
+  reader.times(3, () => reader.u64()); // next offset, time, governance height
+  reader.hash(); // chain hash
+  reader.u64(); // total bytes
+  const historyRoot = reader.hash();
+  reader.u32(); // publishers
+  reader.hash(); // their sequences' root
+  return { height, historyRoot };
+}
+
+export function readCheckpoint(reader: Reader): Checkpoint {
+  const start = reader.position;
+  const here = readSnapshot(reader);
+  readSnapshot(reader); // the trim point
+  for (const least of [1000n, 1024n]) {
+    const retention = reader.u64();
+    must(least <= retention && retention <= 1n << 60n, "a checkpoint's retention is out of range");
+  }
+  return { ...here, hash: H(Domain.checkpoint, reader.since(start)) };
+}
+
+export function readBatch(reader: Reader): Batch {
+  const start = reader.position;
+  const header = readHeader(reader);
+  must(header.sliceCount <= MOST_SLICES, "a batch has too many slices");
+  let records = 0;
+  const leaves: Bytes[] = [];
+  const slices = reader.times(header.sliceCount, () => {
+    const slice = readSlice(reader);
+    must(reader.position - start <= MOST_BATCH_BYTES, "a batch is too large");
+    must(slice.partition === header.partition, "a slice is in a batch of another partition");
+    leaves.push(sliceLeaf(slice, records));
+    records += slice.count;
+    return slice;
+  });
+  const root = slices.length > 0 ? rootOf(leaves) : readCheckpoint(reader).hash;
+  must(
+    records === header.recordCount && same(root, header.slicesRoot),
+    `the batch at height ${header.height} does not hold what its header says`,
+  );
+  return { header, slices, length: reader.position - start };
+}

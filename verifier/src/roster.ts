@@ -1,0 +1,116 @@
+// Who the members are, and which keys their nodes have had: "The roster file" in docs/protocol.md.
+
+import { type Bytes, hex, must, same } from "./wire.js";
+
+export interface Member {
+  name: string;
+  authorityKey: Bytes;
+}
+
+export interface Keys {
+  signing: Bytes;
+  agreement: Bytes;
+}
+
+/** A change of one seat that has been proved. */
+export interface Change {
+  member: number;
+  holder: Member;
+  /** The seat's nodes, by group. Those of other groups stay as they were. */
+  nodes: Map<number, Keys>;
+  beganAtHeight: bigint;
+}
+
+/** The epochs in which a key was a node's. */
+export interface Tenure {
+  key: Bytes;
+  first: number;
+  last: number;
+  isRetired: boolean;
+}
+
+/** An exchange's members from the founding up to some epoch. It never changes; `with…` gives another. */
+export class Roster {
+  constructor(
+    readonly name: string,
+    readonly exchange: Bytes,
+    readonly founders: Member[],
+    readonly foundingGroups: Keys[][],
+    /** Entry i begins epoch i + 1. */
+    readonly changes: Change[] = [],
+    private readonly chartered?: { group: number; nodes: Keys[] },
+  ) {}
+
+  get fingerprint(): string {
+    return hex(this.exchange);
+  }
+
+  get epoch(): number {
+    return this.changes.length;
+  }
+
+  get seats(): number {
+    return this.founders.length;
+  }
+
+  /** f, the most members that may lie. */
+  get faults(): number {
+    return Math.floor((this.seats - 1) / 3);
+  }
+
+  get quorum(): number {
+    return Math.floor((this.seats + this.faults) / 2) + 1;
+  }
+
+  withChange(change: Change): Roster {
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, [...this.changes, change]);
+  }
+
+  withCharter(group: number, nodes: Keys[]): Roster {
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, { group, nodes });
+  }
+
+  holder(member: number, epoch = this.epoch): Member {
+    const change = this.changes.findLast((change, i) => i < epoch && change.member === member);
+    const holder = change?.holder ?? this.founders[member];
+    must(holder !== undefined, `there is no member ${member}`);
+    return holder;
+  }
+
+  epochAt(governanceHeight: bigint): number {
+    return this.changes.findLastIndex((change) => change.beganAtHeight <= governanceHeight) + 1;
+  }
+
+  /** A node's present keys, as far as the founding and the changes tell. Charters play no part. */
+  keysOf(group: number, member: number): Keys | undefined {
+    const change = this.changes.findLast((change) => change.member === member && change.nodes.has(group));
+    return change?.nodes.get(group) ?? this.foundingGroups[group]?.[member];
+  }
+
+  /** Every signing key that a node has had, newest first. */
+  tenures(group: number, member: number): Tenure[] {
+    const nodes = group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group];
+    const node = nodes?.[member];
+    must(node !== undefined, `the roster has no node of member ${member} in group ${group}`);
+    const tenures: Tenure[] = [{ key: node.signing, first: 0, last: this.epoch, isRetired: false }];
+    this.changes.forEach((change, epochBefore) => {
+      const key = change.member === member ? change.nodes.get(group)?.signing : undefined;
+      if (key && !same(key, tenures[0]!.key)) {
+        Object.assign(tenures[0]!, { last: epochBefore, isRetired: true });
+        tenures.unshift({ key, first: epochBefore + 1, last: this.epoch, isRetired: false });
+      }
+    });
+    return tenures;
+  }
+
+  /** Everyone who holds a seat or has held one. */
+  everyHolder(): Member[] {
+    return [...this.founders, ...this.changes.map((change) => change.holder)];
+  }
+
+  /** Every authority and signing key of the founding and the changes, in hexadecimal. */
+  everyKey(): string[] {
+    const nodes = [...this.foundingGroups.flat(), ...this.changes.flatMap((change) => [...change.nodes.values()])];
+    return [...this.everyHolder().map((holder) => holder.authorityKey), ...nodes.map((node) => node.signing)].map(hex);
+  }
+}
