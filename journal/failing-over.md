@@ -1,5 +1,7 @@
 # Failing over, and coming back
 
+These were the first steps. The timers have since been [shortened](a-frozen-member-in-a-third-of-a-second.md).
+
 **Problem.** In [the fault workloads](the-fault-workloads.md) a frozen member's partitions took 1.6 to 2.1 s to resume, and two took 2.4.
 Some runs without a fault changed leaders, and the timers and heartbeats took 13% of the replica's thread.
 

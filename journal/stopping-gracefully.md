@@ -8,7 +8,8 @@ silence to be noticed and then all changed view at once, and all its clients sho
 - *Planned view changes, spread over 2.5 s.* The protocol already lets a leader give a partition away. Just saying "unfit"
   would also work, but moves every busy partition in one burst. It is kept for what is left after 5 s.
 - *A stopping member accuses itself* in its heartbeats. That needs no new field, and a liar that does so only loses its
-  leadership. Two that stop together hand nothing to each other, and when all stop together nobody waits.
+  leadership. Two that stop together hand nothing to each other, and when more than f others say so nobody waits. (At first any
+  that left too few for a quorum were believed, so two liars could turn a graceful stop into a kill.)
 - *Partitions go first to members that have been well for 15 s*, because in a rolling restart the last one is still cold.
 - *Clients are told, not cut off.* A client already keeps using a suspected member until another has answered, so no handshake
   is on a message's way. It is a message and not a fourth standing, because the node is still current.

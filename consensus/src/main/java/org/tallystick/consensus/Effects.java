@@ -25,7 +25,7 @@ public interface Effects {
      * Until the next call, proposals and envelopes for these members had better be dropped than queued. A node that wakes
      * to a heap of stale ones works through it flat out, whereas catching up is paced, and needs one proof for many batches.
      *
-     * @param members bit m is set if member m has gone silent, and a quorum is going on without it
+     * @param members bit m is set if member m has gone silent to more than f, and a quorum is going on without it
      */
     void absent(long members);
 

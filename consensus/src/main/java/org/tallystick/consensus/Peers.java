@@ -191,7 +191,8 @@ final class Peers {
         unfit = 0;
         for (int member = 0; member < byMember.size() && standing == Standing.CURRENT; member++) {
             unfit |= isFit(member) ? 0 : 1L << member;
-            absent |= isAlive(member) ? 0 : 1L << member;
+            // One that only this node misses may still hear it, and need its votes.
+            absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }
         if (absent != absentBefore) {
             context.effects.absent(absent);

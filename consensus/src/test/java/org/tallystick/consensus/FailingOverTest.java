@@ -49,6 +49,31 @@ class FailingOverTest {
     }
 
     @Test
+    void aMemberThatAllMissIsAbsentUntilItIsHeardAgain() {
+        leader.sends = _ -> false;
+        trade(1_500 * MILLISECOND);
+        assertThat(home.absent).isEqualTo(1 << LEADER);
+
+        leader.sends = _ -> true;
+        trade(300 * MILLISECOND);
+        assertThat(home.absent).isZero();
+    }
+
+    @Test
+    void aMemberThatOnlyOneMissesIsNotAbsent() {
+        leader.sends = message -> {
+            IntStream.range(0, MEMBERS)
+                    .filter(member -> member != HOME && member != LEADER)
+                    .forEach(member -> leader.deliver(member, message));
+            return false;
+        };
+        trade(1_500 * MILLISECOND);
+
+        assertThat(home.replica.status().alive().get(LEADER)).isFalse();
+        assertThat(home.absent).isZero();
+    }
+
+    @Test
     void pausesThatEndWellEarnLongerOnes() {
         trade(1_000 * MILLISECOND);
 

@@ -10,6 +10,7 @@ import org.tallystick.ledger.wire.Standing;
 
 /** What surrounds a replica of group 0 in memory, however it is driven. */
 abstract class TestHost implements Effects {
+    long absent;
     final Seat seat;
     final Inspector inspector;
 
@@ -32,7 +33,9 @@ abstract class TestHost implements Effects {
     }
 
     @Override
-    public void absent(long members) {}
+    public void absent(long members) {
+        absent = members;
+    }
 
     @Override
     public void broadcast(PeerMessage message) {

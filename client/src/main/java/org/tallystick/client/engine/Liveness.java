@@ -132,8 +132,10 @@ final class Liveness {
         }
     }
 
+    /** After an outage of all members, one quick answer says nothing about the next. */
     private long allowedMicros() {
-        return patience.stretch(rhythm.pongMicros()) * route.patienceFactor();
+        int factor = route.patienceFactor();
+        return patience.stretch(factor > 1 ? factor * Rhythm.MAX_PONG_MICROS : rhythm.pongMicros());
     }
 
     private void judge(Link link, long unansweredMicros) {

@@ -72,9 +72,8 @@ final class MemberSearch {
 
     /** Members may freeze together, so a client that is leaving one does not wait long for the next f - 1. */
     private long connectMicros() {
-        boolean isHurried = route.seemsFrozen() && trying.size() < context.maxFaulty();
-        return (isHurried ? connectPatience.stretch(route.answerMicros()) : connectPatience.micros())
-                * patienceFactor();
+        boolean isHurried = route.seemsFrozen() && trying.size() < context.maxFaulty() && !isTroubleEverywhere();
+        return isHurried ? connectPatience.stretch(route.answerMicros()) : connectPatience.micros() * patienceFactor();
     }
 
     /** In a rolling restart a client moves again and again, and that is no sign of trouble everywhere. */

@@ -8,7 +8,7 @@ package org.tallystick.client.engine;
 final class Rhythm {
     static final long MAX_QUIET_MICROS = 300 * Agenda.MILLIS;
     private static final long MIN_QUIET_MICROS = 60 * Agenda.MILLIS;
-    private static final long MAX_PONG_MICROS = 400 * Agenda.MILLIS;
+    static final long MAX_PONG_MICROS = 400 * Agenda.MILLIS;
     /** With the quiet before it, this outlasts a node's pause for its collector several times over. */
     private static final long MIN_PONG_MICROS = 100 * Agenda.MILLIS;
 
