@@ -17,6 +17,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Succession;
 
 /** One PBFT instance's state at one replica. The methods that change what it must remember also journal it. */
 final class Partition {

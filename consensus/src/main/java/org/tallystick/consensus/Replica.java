@@ -29,6 +29,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 

@@ -28,6 +28,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Refusal;
 
 /** Two lying members, and any apps that they care to vouch for, do their worst with messages that are all well signed. */

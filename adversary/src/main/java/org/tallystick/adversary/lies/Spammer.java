@@ -8,7 +8,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -32,6 +31,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.Succession;
 
 /**
  * Makes the flood: well-signed demands for new leaders, and badly signed messages for every lane. It listens to the

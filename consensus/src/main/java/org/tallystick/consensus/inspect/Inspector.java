@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -45,6 +44,7 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.roster.Tenure;
 
 /**

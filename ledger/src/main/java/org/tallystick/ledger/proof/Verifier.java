@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -15,6 +16,7 @@ import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
@@ -85,6 +87,16 @@ public final class Verifier {
 
     public Roster roster() {
         return roster;
+    }
+
+    /** Checks one of the proof's votes, whether or not they make a quorum. Returns its key, which may be a retired one. */
+    public Tenure verifyVote(int group, QuorumProof proof, int index) throws InvalidProofException {
+        MerklePath path = proof.path();
+        SignedVote vote = proof.votes().get(index);
+        check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
+        check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
+        var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
+        return signatures.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
     }
 
     /** Checks that a range continues the chain at {@code from} and is certified. */

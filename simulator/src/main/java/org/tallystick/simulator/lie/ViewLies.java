@@ -3,7 +3,6 @@ package org.tallystick.simulator.lie;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Rejoin;
@@ -11,6 +10,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.Succession;
 
 /** Lies about locks, and about whether a view should change. */
 final class ViewLies implements Tactics {

@@ -30,7 +30,7 @@ import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberStatus;
-import org.tallystick.consensus.Succession;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
 

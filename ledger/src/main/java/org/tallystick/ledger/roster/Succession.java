@@ -1,4 +1,4 @@
-package org.tallystick.consensus;
+package org.tallystick.ledger.roster;
 
 /** Who leads a partition in a view. Each partition has its own order, so a failed member's load spreads over all. */
 public final class Succession {

@@ -1,0 +1,64 @@
+package org.tallystick.client.offline;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.function.LongConsumer;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+
+/** The one way in. Whatever the bytes are, the answer is a verdict and not an exception. */
+public final class ProofFiles {
+    /** For a receipt, for evidence, and for each part of an export. */
+    static final int MAX_BYTES = 32 * Limits.MIB;
+
+    private static final String RECEIPT_LINE = "tallystick-receipt-";
+    private static final int LONGEST_LINE_BYTES = 32;
+
+    private ProofFiles() {}
+
+    public static Verdict check(byte[] file, Roster roster) {
+        try {
+            return check(new ByteArrayInputStream(file), roster, bytes -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * For a file of any size, since an export is checked one part at a time.
+     *
+     * @param onProgress hears how many bytes have been checked
+     */
+    public static Verdict check(InputStream file, Roster roster, LongConsumer onProgress) throws IOException {
+        var in = new BufferedInputStream(file);
+        in.mark(LONGEST_LINE_BYTES);
+        String start = new String(in.readNBytes(LONGEST_LINE_BYTES), StandardCharsets.ISO_8859_1);
+        in.reset();
+        try {
+            if (start.startsWith(RECEIPT_LINE)) {
+                Receipt receipt = Receipt.verified(whole(in), roster);
+                return new Verdict.OfReceipt(receipt, receipt.latestRoster(roster), receipt.isConclusive(roster));
+            } else if (start.startsWith(Case.FIRST_LINE)) {
+                return new Verdict.OfEvidence(Case.fromFile(whole(in), roster));
+            } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
+                return new Verdict.OfExport(new ExportReader(in, onProgress).verify(roster));
+            }
+            return new Verdict.Invalid("it does not begin like a receipt, an export or evidence");
+        } catch (InvalidProofException e) {
+            return new Verdict.Invalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static byte[] whole(InputStream in) throws IOException, InvalidProofException {
+        byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+        InvalidProofException.check(bytes.length <= MAX_BYTES, "the file is too long for its kind");
+        return bytes;
+    }
+}

@@ -1,0 +1,134 @@
+package org.tallystick.client.offline;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.evidence.Offence;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Succession;
+
+/** Most of the invalid ones are pairs of genuine votes that an honest node may cast. */
+final class EvidenceVectors extends Vector.Maker {
+    private static final long VIEW = 9;
+    private static final int LEADER = Succession.leader(Mint.PARTITION, VIEW, 7);
+    private static final int FOLLOWER = (LEADER + 1) % 7;
+    private static final String NO_CONFLICT = "do not conflict";
+
+    private final Batch rival = mint.batch(genesis, "Release MSKU-6666");
+
+    List<Vector> make() throws InvalidProofException {
+        addForks();
+        addVotesOfOneView();
+        addOtherKeys();
+        return vectors;
+    }
+
+    private void addForks() {
+        QuorumProof one = mint.votes(Phase.ATTEST, 0, rival, 2, 3, 4);
+        QuorumProof other = mint.votes(Phase.ATTEST, VIEW, first, 2, 3, 4);
+        byte[] good = file(mint, one, other);
+        valid("fork", good, "'name':'south-port','retired':false},{'member':3,'name':'shipping-line'");
+        QuorumProof above = mint.votes(Phase.ATTEST, VIEW, third, 2, 3, 4);
+        valid("fork-at-two-heights", file(mint, one, above, second, third), "'offence':'fork','group':0,'height':'1'");
+        invalid("one-history", file(mint, other, above, second, third), NO_CONFLICT);
+        invalid("link-missing", file(mint, one, above), NO_CONFLICT);
+        invalid("link-starts-too-high", file(mint, other, above, third), NO_CONFLICT);
+        invalid("link-ends-elsewhere", file(mint, one, above, second), NO_CONFLICT);
+        invalid("link-is-broken", file(mint, other, above, mint.batch(rival.head(), "Pay 100"), third), NO_CONFLICT);
+        invalid("one-batch-in-two-views", file(mint, mint.votes(Phase.ATTEST, 0, first, 2, 3, 4), other), NO_CONFLICT);
+        QuorumProof elsewhere = mint.votes(Phase.ATTEST, new Leaf(4, 0, 1, rival.hash()), LeafSet.ALL, 2, 3, 4);
+        invalid("two-partitions", file(mint, elsewhere, other), NO_CONFLICT);
+        invalid(
+                "leaf-left-out",
+                file(mint, mint.votes(Phase.ATTEST, one.leaf(), leavingOut(1), 2, 3, 4), other),
+                "leaves this batch out");
+        invalid("other-signers", file(mint, mint.votes(Phase.ATTEST, 0, rival, 2, 3, 5), other), "signers differ");
+        invalid(
+                "no-signers",
+                file(mint, mint.votes(Phase.ATTEST, 0, rival), mint.votes(Phase.ATTEST, 0, first)),
+                "signers differ");
+        invalid(
+                "signer-twice",
+                file(mint, mint.votes(Phase.ATTEST, 0, rival, 2, 2), mint.votes(Phase.ATTEST, 0, first, 2, 2)),
+                "not in order");
+        QuorumProof prepared = mint.votes(Phase.PREPARE, 0, rival, 2, 3, 4);
+        invalid(
+                "prepare-passed-off",
+                file(mint, new QuorumProof(Phase.ATTEST, one.leaf(), one.path(), prepared.votes()), other),
+                "signature is wrong");
+        invalid("another-exchange", good, new Mint("rival", 7).roster, "signature is wrong");
+        invalid("cut-short", resized(good, -1), "ends too early");
+        invalid("bytes-left-over", resized(good, 1), "left over");
+    }
+
+    private void addVotesOfOneView() {
+        valid("two-prepares", pair(Phase.PREPARE, Phase.PREPARE, VIEW, FOLLOWER), "'offence':'double-vote'");
+        valid("commit-and-prepare", pair(Phase.COMMIT, Phase.PREPARE, VIEW, FOLLOWER), "'offence':'double-vote'");
+        valid(
+                "leader-prepares-and-attests",
+                pair(Phase.PREPARE, Phase.ATTEST, VIEW, LEADER),
+                "'offence':'two-proposals'");
+        valid(
+                "leader-attests-and-commits",
+                pair(Phase.ATTEST, Phase.COMMIT, VIEW, LEADER),
+                "'offence':'two-proposals'");
+        invalid("follower-prepares-and-attests", pair(Phase.PREPARE, Phase.ATTEST, VIEW, FOLLOWER), "honest follower");
+        invalid("commits-in-two-views", pair(Phase.COMMIT, Phase.COMMIT, VIEW + 1, FOLLOWER), NO_CONFLICT);
+        invalid("leader-in-two-views", pair(Phase.PREPARE, Phase.ATTEST, VIEW + 7, LEADER), NO_CONFLICT);
+        invalid(
+                "prepares-at-two-heights",
+                file(
+                        mint,
+                        mint.votes(Phase.PREPARE, VIEW, rival, 1),
+                        mint.votes(Phase.PREPARE, VIEW, second, 1),
+                        second),
+                NO_CONFLICT);
+        for (int partition : new int[] {50, 131, 4999}) {
+            long view = (1L << 61) + partition;
+            int leader = Succession.leader(partition, view, 7);
+            QuorumProof one =
+                    mint.votes(Phase.PREPARE, new Leaf(partition, view, 8, rival.hash()), LeafSet.ALL, leader);
+            QuorumProof other =
+                    mint.votes(Phase.ATTEST, new Leaf(partition, view, 8, first.hash()), LeafSet.ALL, leader);
+            valid("leader-of-partition-" + partition, file(mint, one, other), "'member':" + leader);
+        }
+    }
+
+    private void addOtherKeys() throws InvalidProofException {
+        Mint grown = Mint.ofSeven();
+        grown.addGroup();
+        valid("added-group", file(grown, attested(grown, rival), attested(grown, first)), "'group':1");
+        invalid("two-groups", file(grown, attested(mint, rival), attested(grown, first)), "signature is wrong");
+        Mint later = Mint.ofSeven();
+        later.changeSeat(3, "ferry-line");
+        valid(
+                "new-member",
+                file(later, attested(later, rival), attested(later, first)),
+                "'name':'ferry-line','retired':false");
+        valid(
+                "former-member",
+                file(later, attested(mint, rival), attested(mint, first)),
+                "'name':'shipping-line','retired':true");
+        invalid("two-keys-of-one-seat", file(later, attested(mint, rival), attested(later, first)), "different keys");
+    }
+
+    private static QuorumProof attested(Mint exchange, Batch batch) {
+        return exchange.votes(Phase.ATTEST, 0, batch, 3);
+    }
+
+    private byte[] pair(Phase phase, Phase otherPhase, long otherView, int signer) {
+        return file(mint, mint.votes(phase, VIEW, rival, signer), mint.votes(otherPhase, otherView, first, signer));
+    }
+
+    private static byte[] file(Mint exchange, QuorumProof one, QuorumProof other, Batch... link) {
+        var evidence = new Evidence(
+                exchange.group, one, other, Stream.of(link).map(Batch::header).toList());
+        return new Case(evidence, Offence.FORK, List.of()).toFile(exchange.roster);
+    }
+}

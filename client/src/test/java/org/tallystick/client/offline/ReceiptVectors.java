@@ -1,0 +1,238 @@
+package org.tallystick.client.offline;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.EpochProof;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
+
+/** These also cover certificates, charters and roster changes, which the other kinds share. */
+final class ReceiptVectors extends Vector.Maker {
+    private final Receipt receipt = mint.receipt(mint.certified(first));
+
+    List<Vector> make() throws InvalidProofException {
+        addPlain();
+        addCertificates();
+        addCraftedSignatures();
+        addCharters();
+        addRosterChanges();
+        addAnchors();
+        return vectors;
+    }
+
+    private void addPlain() {
+        byte[] good = receipt.encode();
+        valid("plain", good, "'offset':'4'");
+        valid(
+                "through-descendants",
+                mint.receipt(mint.certified(first, second, third)).encode(),
+                "'sequence':'4'");
+        var far = new ChainHead(Mint.PARTITION, (1L << 61) + 1, (1L << 60) + 1, 1L << 55, 0, first.hash());
+        valid(
+                "huge-numbers",
+                mint.receipt(mint.certified(mint.batch(far, "far"))).encode(),
+                "'1152921504606846977'");
+        var small = new Mint("four", 4);
+        Batch lone = small.batch(small.genesis(Mint.PARTITION), "Three of four");
+        valid(
+                "four-members",
+                with(small, lone, small.votes(Phase.ATTEST, 0, lone, 3, 1, 0)),
+                small.roster,
+                "'offset':'0'");
+        invalid("another-exchange", good, small.roster, "signer");
+        invalid("same-size-exchange", good, new Mint("rival", 7).roster, "signature is wrong");
+        invalid("altered-record", replace(good, "4711", "6666"), "not the one that was logged");
+        invalid("altered-publisher", replace(good, "release-desk", "release-disk"), "not in the batch");
+        invalid("cut-short", resized(good, -1), "ends too early");
+        invalid("bytes-left-over", resized(good, 1), "left over");
+        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "first line");
+        invalid("empty-file", new byte[0], "does not begin like");
+        SliceProof proof = receipt.proof();
+        var moved = new SliceProof(proof.header(), proof.authorship(), 3, proof.path(), proof.batch());
+        invalid("altered-offset", new Receipt(receipt.record(), receipt.path(), moved).encode(), "not in the batch");
+        invalid("broken-chain", mint.receipt(mint.certified(first, third)).encode(), "chain is broken");
+    }
+
+    private void addCertificates() {
+        Leaf leaf = Leaf.of(1, first);
+        valid("all-seven", with(mint.votes(Phase.ATTEST, 1, first, 6, 5, 4, 3, 2, 1, 0)), "'conclusive':true");
+        valid("other-leaf-left-out", with(mint.votes(Phase.ATTEST, leaf, leavingOut(2), Mint.QUORUM)), "'offset':'4'");
+        invalid(
+                "own-leaf-left-out",
+                with(mint.votes(Phase.ATTEST, leaf, leavingOut(1), Mint.QUORUM)),
+                "leaves this batch out");
+        invalid("four-votes", with(mint.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3)), "too few");
+        invalid("signer-twice", with(mint.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3, 4, 4)), "twice");
+        invalid("commits", with(mint.votes(Phase.COMMIT, 1, first, Mint.QUORUM)), "not attestations");
+        invalid("another-batchs-certificate", with(mint.votes(Phase.ATTEST, 1, second, Mint.QUORUM)), "another batch");
+        QuorumProof good = receipt.proof().batch().certificate();
+        var resized = new MerklePath(1, 4, good.path().siblings());
+        invalid(
+                "resized-bundle",
+                with(new QuorumProof(Phase.ATTEST, leaf, resized, good.votes())),
+                "signature is wrong");
+        var extra = new ArrayList<>(good.votes());
+        extra.add(mint.votes(Phase.ATTEST, 2, first, 5).votes().get(0));
+        invalid("bad-sixth-vote", with(new QuorumProof(Phase.ATTEST, leaf, good.path(), extra)), "signature is wrong");
+    }
+
+    private void addCraftedSignatures() {
+        QuorumProof good = receipt.proof().batch().certificate();
+        var bundle = new BundleId(good.path().rootFrom(good.leaf().hashAt(1)), 3);
+        MerklePath path = good.votes().get(0).endorsement().path();
+        Digest root = path.rootFrom(MerkleTree.leafHash(Phase.ATTEST.statement(bundle, LeafSet.ALL)));
+        byte[] message = Endorsement.message(founding, 0, 0, 2, root);
+        Function<Signature, byte[]> signedWith = signature -> {
+            var votes = new ArrayList<>(good.votes());
+            votes.set(0, new SignedVote(LeafSet.ALL, new Endorsement(0, path, signature)));
+            return with(new QuorumProof(Phase.ATTEST, good.leaf(), good.path(), votes));
+        };
+        valid(
+                "vote-with-nonce-one",
+                signedWith.apply(CraftedSignatures.withNonceOne(mint.keyOf(0), message)),
+                "'offset':'4'");
+        CraftedSignatures.under(mint.keyOf(0), message)
+                .forEach((name, crafted) -> invalid("vote-" + name, signedWith.apply(crafted), "member's signature"));
+        CraftedSignatures.badKeys(mint.app.signing()).forEach((name, key) -> {
+            Batch batch = mint.batch(genesis, underBadKey(mint, key));
+            invalid("publisher-" + name, mint.receipt(mint.certified(batch)).encode(), "publisher's signature");
+        });
+    }
+
+    static Slice underBadKey(Mint mint, VerifyingKey key) {
+        Records records = mint.slice(0, "Disowned", "twice").records();
+        var app =
+                new AppId(1, "rogue", new PublicKeys(key, mint.app.publicKeys().agreement()));
+        var header = new SliceHeader(new PublisherId(app, 0), Mint.PARTITION, 0, 0, records.count(), records.root());
+        Authorship proper = Authorship.sign(mint.roster.exchange(), mint.app.signing(), List.of(header))
+                .get(0);
+        byte[] message = proper.signedMessage(mint.roster.exchange(), header);
+        return new Slice(
+                header,
+                new Authorship(proper.path(), CraftedSignatures.underBadKey(mint.app.signing(), key, message)),
+                records);
+    }
+
+    private void addCharters() {
+        Mint grown = Mint.ofSeven();
+        grown.addGroup();
+        Receipt added = grown.receipt(grown.certified(grown.batch(genesis, "From group 1")));
+        Charter charter = Objects.requireNonNull(added.charter());
+        valid("added-group", added.encode(), "'offset':'0'");
+        invalid("charter-missing", with(added, null, List.of()), "no such group");
+        invalid("charter-of-another-group", with(receipt, charter, List.of()), "another group");
+        var unsigned = new Charter(1, charter.group(), charter.signatures().subList(0, 6));
+        invalid("charter-lacks-a-signature", with(added, unsigned, List.of()), "not every member");
+        Batch usurped = grown.batch(grown.genesis(0), grown.slice(0, 0, List.of(new byte[1])));
+        invalid("governance-by-group-1", grown.receipt(grown.certified(usurped)).encode(), "only group 0");
+    }
+
+    private void addRosterChanges() throws InvalidProofException {
+        Mint later = rotated(2);
+        later.changeSeat(3, "ferry-line");
+        Receipt fresh = later.receipt(later.certified(later.batch(genesis, "In epoch 3")));
+        List<EpochProof> chain = fresh.changes();
+        valid("after-changes", fresh.encode(), "'conclusive':true");
+        valid("changes-known-already", fresh.encode(), later.roster, "'conclusive':true");
+        valid("older-than-the-roster", receipt.encode(), later.roster, "'conclusive':true");
+        invalid("changes-missing", with(fresh, null, List.of()), "later epoch");
+        invalid("change-skipped", with(fresh, null, List.of(chain.get(0), chain.get(2))), "missing");
+        Batch ofEpochThree = later.batch(genesis, "Signed by a thief");
+        invalid(
+                "key-retired-before",
+                with(later, ofEpochThree, mint.votes(Phase.ATTEST, 1, ofEpochThree, Mint.QUORUM)),
+                "retired before");
+        Batch backdated = Batch.after(genesis, 0, 0, Mint.TIME_MILLIS, 3, first.slices());
+        invalid(
+                "epoch-backdated",
+                with(later, backdated, mint.certified(backdated).certificate()),
+                "governance height");
+
+        Member holder = founding.members().get(1);
+        SeatChange change = mint.change(1, holder, true, PrivateKeys.generate(mint.random));
+        long expiry = Mint.TIME_MILLIS;
+        valid("change-at-its-expiry", with(mint.link(change, expiry, Mint.QUORUM)), "'conclusive':true");
+        invalid("change-expired", with(mint.link(change, expiry - 1, Mint.QUORUM)), "expired");
+        invalid("change-with-four-approvals", with(mint.link(change, expiry, 0, 1, 2, 3)), "approval");
+        invalid("change-approved-twice", with(mint.link(change, expiry, 0, 1, 2, 3, 3)), "approval");
+        var borrowed = new PrivateKeys(mint.keyOf(2), mint.app.agreement());
+        invalid(
+                "change-reuses-a-key",
+                with(mint.link(mint.change(1, holder, true, borrowed), expiry, Mint.QUORUM)),
+                "not new");
+        var namesake = new Member("customs", SigningKey.generate(mint.random).verifyingKey());
+        invalid(
+                "change-reuses-a-name",
+                with(mint.link(mint.change(1, namesake, false, mint.app), expiry, Mint.QUORUM)),
+                "named");
+    }
+
+    private void addAnchors() throws InvalidProofException {
+        Mint later = rotated(4);
+        List<Batch> log = List.of(first, second, third);
+        valid("keys-retired", receipt.encode(), later.roster, "'conclusive':false");
+        valid(
+                "anchored",
+                receipt.anchoredBy(later.anchor(log, 1, 1), later.roster).encode(),
+                "'conclusive':true");
+        valid(
+                "anchor-retired-too",
+                receipt.anchoredBy(mint.anchor(log, 1, 1), later.roster).encode(),
+                "'conclusive':false");
+        invalid(
+                "anchor-for-another-height",
+                receipt.anchoredBy(later.anchor(log, 2, 1), later.roster).encode(),
+                "does not extend");
+        invalid(
+                "anchor-of-an-earlier-view",
+                receipt.anchoredBy(later.anchor(log, 1, 0), later.roster).encode(),
+                "later view");
+    }
+
+    private byte[] with(EpochProof link) {
+        return with(receipt, null, List.of(link));
+    }
+
+    private byte[] with(QuorumProof certificate) {
+        return with(mint, first, certificate);
+    }
+
+    private static byte[] with(Mint exchange, Batch batch, QuorumProof certificate) {
+        return exchange.receipt(new CertifiedRange(List.of(batch), certificate)).encode();
+    }
+
+    private static byte[] with(Receipt receipt, @Nullable Charter charter, List<EpochProof> changes) {
+        return new Receipt(receipt.record(), receipt.path(), receipt.proof(), charter, changes).encode();
+    }
+}

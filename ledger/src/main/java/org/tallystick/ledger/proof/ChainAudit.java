@@ -1,0 +1,118 @@
+package org.tallystick.ledger.proof;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+
+/** Checks one partition's log, range after range, with every signature. Its complaints say where. */
+public final class ChainAudit {
+    /**
+     * What has been verified.
+     *
+     * @param unsignedRecords those whose publisher's signature is wrong. They are in the log, but can be disowned.
+     * @param isConclusive false if it rests on retired keys alone
+     */
+    public record Extent(BatchHeader first, ChainHead last, long unsignedRecords, boolean isConclusive) {
+        public long records() {
+            return last.nextOffset() - first.firstOffset();
+        }
+    }
+
+    private final Verifier verifier;
+    private final SignatureCache requests = new SignatureCache(1024);
+    private @Nullable ChainHead head;
+    private @Nullable Extent extent;
+
+    /** @param start what the first batch must follow, or null if it may be anywhere */
+    public ChainAudit(Verifier verifier, @Nullable ChainHead start) {
+        this.verifier = verifier;
+        this.head = start;
+    }
+
+    /** Null before the first range. */
+    public @Nullable Extent extent() {
+        return extent;
+    }
+
+    public void add(CertifiedRange range) throws InvalidProofException {
+        BatchHeader first = extent == null ? range.first().header() : extent.first();
+        long unsigned = extent == null ? 0 : extent.unsignedRecords();
+        ChainHead before = head == null && first.height() == 1
+                ? ChainHead.genesis(verifier.roster().exchange(), first.partition())
+                : head;
+        for (Batch batch : range.batches()) {
+            String flaw = batch.header().group() != first.group()
+                    ? "is of another group"
+                    : before == null ? null : breakBetween(before, batch.header());
+            if (flaw != null) {
+                throw new InvalidProofException(placeOf(batch.header()) + " " + flaw);
+            }
+            before = batch.head();
+        }
+        boolean isConclusive = verifyCertificate(range);
+        for (Batch batch : range.batches()) {
+            for (Slice slice : batch.slices()) {
+                unsigned += isSigned(slice) ? 0 : slice.header().count();
+            }
+        }
+        head = range.last().head();
+        extent = new Extent(first, head, unsigned, isConclusive);
+    }
+
+    /** Returns false if it is good only on the word of retired keys. */
+    private boolean verifyCertificate(CertifiedRange range) throws InvalidProofException {
+        try {
+            verifier.verify(range);
+            return true;
+        } catch (InvalidProofException byKeysInUse) {
+            try {
+                verifier.trustingRetiredKeys().verify(range);
+                return false;
+            } catch (InvalidProofException e) {
+                throw new InvalidProofException(
+                        placeOf(range.last().header()) + " is not certified: " + e.getMessage());
+            }
+        }
+    }
+
+    private boolean isSigned(Slice slice) {
+        Roster roster = verifier.roster();
+        AppId app = slice.header().publisher().app();
+        Authorship authorship = slice.authorship();
+        return app.member() < roster.members().size()
+                && requests.verifies(
+                        app.keys().signing(),
+                        authorship.signedMessage(roster.exchange(), slice.header()),
+                        authorship.signature());
+    }
+
+    private static @Nullable String breakBetween(ChainHead before, BatchHeader next) {
+        if (before.isFollowedBy(next)) {
+            return null;
+        } else if (next.partition() != before.partition()) {
+            return "is of another partition";
+        } else if (next.height() != before.height() + 1) {
+            return "comes where height " + (before.height() + 1) + " should, so batches are missing or out of order";
+        } else if (!next.parent().equals(before.hash())) {
+            return before.height() == 0
+                    ? "does not begin a log of this exchange"
+                    : "does not name the batch before it as its parent";
+        }
+        return "has an offset or a time that does not follow from the batch before it";
+    }
+
+    public static String placeOf(BatchHeader header) {
+        String offsets = switch (header.recordCount()) {
+            case 0 -> "a checkpoint before offset " + header.firstOffset();
+            case 1 -> "offset " + header.firstOffset();
+            default -> "offsets " + header.firstOffset() + " to " + (header.nextOffset() - 1);
+        };
+        return "the batch at height " + header.height() + " (" + offsets + ")";
+    }
+}
