@@ -13,6 +13,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.Succession;
 
 class EquivocationTest {
     private static final int PARTITION = 1;
