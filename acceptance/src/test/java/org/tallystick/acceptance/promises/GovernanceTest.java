@@ -36,7 +36,6 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.consensus.Succession;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Audience;
@@ -58,6 +57,7 @@ import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Succession;
 
 /** One exchange of seven processes, in which the two banks collude. Each test has its own topics and apps. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.tallystick.consensus.Succession;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryReply;
@@ -28,6 +27,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.ToClient;
 
 /** The lies that take retired keys. Once enough have leaked, the liars have a whole quorum of an earlier epoch. */
