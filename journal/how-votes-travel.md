@@ -45,6 +45,10 @@ small machines collapse under it. *Lateness* is how long after their due time th
 about 64 of them. It needs no setting, and it rises whether the cause is other processes, the node's own threads or the
 replica's own turn. It does not beat the best fixed pace for a given machine, but nobody has to find that.
 
+**Later, on machines with eight cores,** the rule proved too eager. A replica that is half busy is 0.3 to 0.5 ms late through its own turns alone, so
+the pace sat at 5 to 7 ms with four cores idle, and saved no CPU. The first 0.5 ms of lateness no longer counts:
+see [on-separate-machines.md](on-separate-machines.md).
+
 ## Not built: a fast path when all seven agree
 
 Seven PREPAREs could stand in for the COMMIT round, saving one trip of five. But the number that matters is the p99 *while

@@ -24,7 +24,16 @@ Asking costs about 50 ms for each step down the tree, where pushing would cost a
 | 10 | 70 | 41 | 1,981; 2,088 | 44 | 180 ms |
 | 142 | 994 | 41 | 2,005; 2,093 | 44 | 360 ms |
 
-Memory was not measured, and neither was throughput with several groups.
+As real processes on one machine, each node with a heap of 512 MB, and each group with 20 topics, 40 clients and 10 messages a second. One run
+each, beside builds, and the checker passed both. Sockets are counted over peers, parents, children, clients and listeners.
+
+| Groups | Processes | Cores a node, mean and most | Memory, MB | Bytes/s sent | Sockets | Threads |
+|---|---|---|---|---|---|---|
+| 1 | 7 | 0.161; 0.164 | 263; 264 | 68,900; 72,000 | 71 to 80 | about 54 |
+| 20 | 140 | 0.161; 0.173 | 268; 277 | 65,400; 78,900 | 78 to 116 | about 50 |
+
+The 140 filled most of the machine's 32 cores, so their p99 was 317 ms against 118, and two partitions changed leader. Memory at 142 groups was
+not measured. Throughput with several groups is in [performance.md](../docs/performance.md#on-separate-machines).
 
 ## Amnesia without a governance vote
 

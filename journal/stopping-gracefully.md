@@ -29,7 +29,6 @@ passed with 1,927 of them.
 | Slowest message in the 8 s after each SIGTERM | 403, 667, 124, 240, 389, 487 and 585 ms |
 | Slowest message after the warm-up | **1.39 s**, when a member that had been back for 22 s was silent for 1.2 s. No node was stopping. The cause was not found. |
 
-So the target of 1 s was missed in that run, though not during a hand-over, and **it has not been measured at peak load**.
-
-**Left to do.** For 10 s or more after some restarts, about one message in a hundred took 300 ms. The likely cause is that the
-node learns of each view that began in its absence only after a proposal has waited 250 ms. A survey could carry the views.
+So the target of 1 s was missed in that run, though not during a hand-over. For 10 s or more after some restarts, about one message in a hundred
+also took 300 ms. Neither was seen again [on separate machines](../docs/performance.md#on-separate-machines), with later code. The starved cores may have been the
+cause, or it may have been mended by the way: that was not established.
