@@ -10,7 +10,7 @@ import org.tallystick.consensus.Pacer;
  * writes saved win back more time than the wait costs.
  */
 final class WritePace {
-    static final long MIN_HOLD_MICROS = 6_000;
+    static final long MIN_HOLD_MICROS = 3_000;
     static final long MAX_HOLD_MICROS = 40_000;
     /** The budget, which is a few percent of a core. */
     static final long MICROS_PER_WRITE = 500;
