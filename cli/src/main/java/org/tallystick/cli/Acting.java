@@ -15,6 +15,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Propose;
@@ -73,6 +74,10 @@ final class Acting {
         try (GovernanceSource source = governance.open()) {
             Vote signed = source.read(catalog -> {
                 Decision decision = ProposalText.numbered(number, catalog);
+                if (!approves && decision.motion().changes().getFirst() instanceof ChangeSeat) {
+                    System.err.println(
+                            "Note: if you have approved this change of the roster, that signature can still help to enact it until the proposal expires.");
+                }
                 if (out != null) {
                     System.out.print(ProposalText.describe(decision, catalog));
                 }

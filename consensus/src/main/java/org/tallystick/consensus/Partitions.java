@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -100,8 +101,11 @@ final class Partitions {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
         List<Topic> topics = catalog.apply(batch);
-        if (catalog.revisedAtHeight() == batch.height()) {
-            all.forEach(Partition::onRevised);
+        for (Topic changed : catalog.changedAtHead()) {
+            changed.partitionsIn(context.seat.groupId())
+                    .mapToObj(byId::get)
+                    .filter(Objects::nonNull)
+                    .forEach(Partition::onRevised);
         }
         if (catalog.roster().groups().size() > groupsBefore) {
             onGroupsAdded(groupsBefore);

@@ -54,14 +54,18 @@ final class Rates {
         /** What this node's own clients have handed in. It counts at once, so they cannot overshoot by all that is in flight. */
         private final Debt taken = new Debt();
 
-        private double bytesPerMicro;
+        private double bytesPerMicro = 1;
         private long deepSince;
 
         void setRate(long bytesPerSecond) {
             // What has drained so far did so at the old rate.
             logged.add(context.now, bytesPerMicro, 0);
             taken.add(context.now, bytesPerMicro, 0);
+            boolean wasDeep = loggedMicros() > VOTER_MICROS;
             bytesPerMicro = bytesPerSecond / 1e6;
+            // A lower rate makes the same debt deeper at a stroke.
+            deepSince = wasDeep ? deepSince : context.now;
+            noteDepth();
         }
 
         long loggedMicros() {
@@ -83,6 +87,11 @@ final class Rates {
         void onLogged(int bytes) {
             deepSince = loggedMicros() > VOTER_MICROS ? deepSince : context.now;
             logged.add(context.now, bytesPerMicro, bytes);
+            noteDepth();
+        }
+
+        private void noteDepth() {
+            anyDeepUntil = Math.max(anyDeepUntil, context.now + loggedMicros() - VOTER_MICROS);
         }
     }
 
@@ -114,6 +123,8 @@ final class Rates {
     private final Context context;
     private final Catalog catalog;
     private final Payer[] payers;
+    /** After this no debt is deep, which spares a voter the look at each slice. */
+    private long anyDeepUntil = Context.NEVER;
 
     Rates(Context context, Catalog catalog) {
         this.context = context;
@@ -150,7 +161,7 @@ final class Rates {
 
     boolean admitsAll(Batch batch) {
         List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
+        for (int i = 0; i < slices.size() && context.now <= anyDeepUntil; i++) {
             if (isTrueOfEither(slices.get(i).header(), Account::hasLongBeenDeep)) {
                 return false;
             }

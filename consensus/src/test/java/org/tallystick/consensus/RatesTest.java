@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,10 @@ class RatesTest {
     private void proposeOutOfOwnPocket(List<Submission> slices) {
         ChainHead head = witness.height(GREEDY) == 0
                 ? ChainHead.genesis(group.roster.exchange(), GREEDY)
-                : witness.log.get(GREEDY).getLast().last().head();
+                : Objects.requireNonNull(witness.log.get(GREEDY))
+                        .getLast()
+                        .last()
+                        .head();
         Batch batch = Batch.after(
                 head,
                 0,

@@ -9,11 +9,28 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetAppRate;
+import org.tallystick.ledger.governance.SetCreators;
+import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
 
 /** What any publisher can put in the log, which every reader must survive, and a subscriber's saved position. */
 final class RecordSubject implements Subject {
@@ -31,6 +48,22 @@ final class RecordSubject implements Subject {
             seeds.add(Subject.choosing(CONTENT, content.encode(compression)));
         }
         seeds.add(Subject.choosing(COMMAND, new CreateTopic("releases", 3).encode()));
+        var motion = new Motion(
+                1,
+                2,
+                3,
+                "a reason",
+                List.of(
+                        new DeleteTopic("old"),
+                        new SetAccess("releases", Right.READ, Audience.of("customs", "port/cranes")),
+                        new SetRetention("releases", Retention.DEFAULT),
+                        new SetLimit(Limit.MEMBER_RATE, "port", 4096),
+                        new SetAppRate("port", "cranes", 4096),
+                        new SetCreators("port", Audience.NOBODY),
+                        new Revoke("port", "cranes", null)));
+        var proposal = new Propose(motion, new Signature(new byte[Signature.BYTES]));
+        seeds.add(Subject.choosing(COMMAND, proposal.encode()));
+        seeds.add(Subject.choosing(COMMAND, proposal.approval().encode()));
         var head = new ChainHead(1, 2, 3, 4, 1, new Digest(1, 2, 3, 4));
         seeds.add(Subject.choosing(POSITION, new Position(new TopicPartition("releases", 0), 2, head).encode()));
         return seeds;
@@ -42,13 +75,21 @@ final class RecordSubject implements Subject {
         try {
             switch (Subject.choiceOf(input, 3)) {
                 case CONTENT -> Content.decode(bytes);
-                case COMMAND ->
-                    Decoding.strictly(bytes, bytes.length > 0 && bytes[0] == 2 ? AddGroup::read : CreateTopic::read);
+                case COMMAND -> Decoding.strictly(bytes, RecordSubject::command);
                 default ->
                     Subject.require(Arrays.equals(Position.decode(bytes).encode(), bytes), "a position has two forms");
             }
         } catch (MalformedException expected) {
             // The one promised way to fail.
         }
+    }
+
+    private static Encodable command(ByteReader in) {
+        return switch (in.peekU16(0) >> 8) {
+            case 2 -> AddGroup.read(in);
+            case 3 -> Propose.read(in);
+            case 4 -> Vote.read(in);
+            default -> CreateTopic.read(in);
+        };
     }
 }

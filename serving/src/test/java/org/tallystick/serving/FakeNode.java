@@ -29,7 +29,10 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Propose;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
@@ -91,6 +94,7 @@ final class FakeNode implements ServingHost, ShardThread {
     long nowMicros;
 
     private final Random random = new Random(1);
+    private final List<SigningKey> authorities = new ArrayList<>();
     private final Seat seat;
     private final AgreementSecret agreement;
     private final Inspector inspector;
@@ -100,7 +104,7 @@ final class FakeNode implements ServingHost, ShardThread {
     private final List<CertifiedRange> unsynced = new ArrayList<>();
 
     FakeNode() {
-        var authorities = new ArrayList<SigningKey>();
+
         var members = new ArrayList<Member>();
         var nodes = new ArrayList<NodeEntry>();
         for (int i = 0; i < 4; i++) {
@@ -179,6 +183,12 @@ final class FakeNode implements ServingHost, ShardThread {
 
     void createTopic(String name, int partitions) {
         govern(bank, new CreateTopic(name, partitions));
+    }
+
+    /** Something that is member 0's own affair. */
+    void enact(Change change) {
+        var motion = new Motion(0, governance.size(), Retention.UNLIMITED, "", List.of(change));
+        govern(bank, Propose.sign(seat.roster().exchange(), authorities.getFirst(), motion));
     }
 
     void govern(App app, Encodable command) {

@@ -16,8 +16,10 @@ import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.GuestApp;
@@ -139,6 +141,18 @@ class RightsTest extends Story {
 
         enact(CUSTOMS, new SetRetention(brief.name(), brief.retention()));
         exchange.runUntilExpired(brief);
+    }
+
+    @Test
+    void aPublisherThatIsOverItsRateLosesNothingAndGetsMostOfIt() {
+        int rate = 100 * Limits.KIB;
+        enact(CUSTOMS, new SetAppRate("customs", desk.id().name(), rate));
+        long start = nowMicros();
+        IntStream.range(0, 200).forEach(i -> desk.publish(releases, 0, "release " + i, rate / 10));
+        exchange.runUntilAppsAreDone();
+
+        assertThat(nowMicros() - start).isBetween(17 * SECOND, 25 * SECOND);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
     }
 
     @Test

@@ -140,7 +140,7 @@ class ArchitectureTest {
         assertThat(shippedClassesThatUse(SigningKey.class, "sign"))
                 .extracting(name -> name.substring(name.lastIndexOf('.') + 1))
                 .containsExactlyInAnyOrder(
-                        "Envelope", "Authorship", "Credential", "Claim", "RosterSignature", "WaitReport");
+                        "Envelope", "Authorship", "Credential", "Claim", "RosterSignature", "Vote", "WaitReport");
     }
 
     private static List<String> shippedClassesThatUse(Class<?> owner, String method) {

@@ -1,7 +1,9 @@
 package org.tallystick.ledger.governance;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +40,7 @@ public final class Catalog {
     private final Rules rules = new Rules();
     private final Revocations revocations = new Revocations();
     private final Decisions decisions = new Decisions(this);
+    private final Set<String> changedAtHead = new LinkedHashSet<>();
     private Roster roster;
     private ChainHead head;
     private long revisedAtHeight;
@@ -59,6 +62,7 @@ public final class Catalog {
             throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
         }
         head = batch.head();
+        changedAtHead.clear();
         int firstNew = topics.nextPartition();
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
@@ -178,6 +182,13 @@ public final class Catalog {
         return revisedAtHeight;
     }
 
+    /** The topics that the last batch changed or deleted. */
+    public List<Topic> changedAtHead() {
+        return changedAtHead.stream()
+                .flatMap(name -> everCreated(name).stream())
+                .toList();
+    }
+
     /** Empty if it has been deleted. */
     public Optional<Topic> topic(String name) {
         return everCreated(name).filter(topic -> !topic.isDeleted());
@@ -227,6 +238,7 @@ public final class Catalog {
 
     void change(String topic, UnaryOperator<Topic> change) {
         topics.change(topic, head.height(), change);
+        changedAtHead.add(topic);
         revisedAtHeight = head.height();
     }
 

@@ -1,0 +1,102 @@
+package org.tallystick.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** A client with no library to hold it back asks in every way that the protocol has. */
+class PermissionsTest {
+    private static final String TOPIC = "member-0.secrets";
+    private static final int SECRETS = 9;
+
+    private final FakeNode node = new FakeNode();
+    private final FakeClient guest = node.connect(node.guest).withCredit();
+
+    PermissionsTest() {
+        node.createTopic(TOPIC, 1);
+        node.certify(node.slice(node.customs, SECRETS, 0, "secret"));
+        node.certify(node.slice(node.guest, SECRETS, 0, "the guest's own"));
+        node.syncAndRun();
+    }
+
+    @Test
+    void whoMayNotReadLearnsNothingButItsOwnSequenceNumberEvenAfterARestart() {
+        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-0")));
+        node.syncAndRun();
+        assertAllIsRefused(guest);
+        guest.ask(new ToNode.SequenceQuery(9, node.guest.publisher(), SECRETS));
+        node.syncAndRun();
+        assertThat(guest.received(ToClient.Latest.class)).hasSize(1);
+
+        node.restart();
+        node.serving.standingChanged(Standing.CURRENT);
+        node.run();
+        assertAllIsRefused(node.connect(node.guest).withCredit());
+    }
+
+    @Test
+    void aLiveSubscriptionEndsWithTheRightAndOthersGoOn() {
+        FakeClient bank = node.connect(node.bank).withCredit();
+        guest.subscribe(SECRETS, 2);
+        bank.subscribe(SECRETS, 2);
+        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-0/bank")));
+        node.syncAndRun();
+        node.certify(node.slice(node.customs, SECRETS, 1, "news"));
+        node.syncAndRun();
+
+        assertThat(bank.heightsDelivered(SECRETS)).containsExactly(3L);
+        assertThat(guest.heightsDelivered(SECRETS)).isEmpty();
+        assertThat(guest.received(ToClient.Failed.class))
+                .extracting(ToClient.Failed::problem)
+                .containsExactly(Problem.FORBIDDEN);
+    }
+
+    @Test
+    void aRevokedAppGetsTheProofOfThatAndNoMore() {
+        FakeClient customs = node.connect(node.customs).withCredit();
+        customs.subscribe(Catalog.GOVERNANCE_PARTITION, 2);
+        node.enact(new Revoke("member-0", "customs", null));
+        node.syncAndRun();
+        node.createTopic("later", 1);
+        node.syncAndRun();
+        customs.publish(node.slice(node.customs, SECRETS, 1, "more"));
+
+        assertAllIsRefused(customs);
+        assertThat(customs.heightsDelivered(Catalog.GOVERNANCE_PARTITION)).containsExactly(3L);
+        assertThat(customs.refusals()).containsExactly(Refusal.FORBIDDEN);
+        assertThat(node.submitted).isEmpty();
+    }
+
+    private void assertAllIsRefused(FakeClient client) {
+        List<ToNode> questions = List.of(
+                new ToNode.Subscribe(1, List.of(new PartitionHeight(SECRETS, 0))),
+                new ToNode.Fetch(2, SECRETS, 0, 2, 1 << 20),
+                new ToNode.HeadProofQuery(3, SECRETS),
+                new ToNode.CheckpointQuery(4, SECRETS, 0),
+                new ToNode.Locate(5, SECRETS, 0),
+                new ToNode.LocateTime(6, SECRETS, 0),
+                new ToNode.SequenceQuery(7, node.customs.publisher(), SECRETS));
+        questions.forEach(client::ask);
+        client.ask(new ToNode.HeadQuery(8, List.of(SECRETS)));
+        node.syncAndRun();
+
+        assertThat(client.received(ToClient.Failed.class))
+                .hasSameSizeAs(questions)
+                .allMatch(failed -> failed.problem() == Problem.FORBIDDEN);
+        assertThat(client.received(ToClient.Heads.class).getFirst().heights())
+                .containsExactly(new PartitionHeight(SECRETS, 0));
+        assertThat(client.heightsDelivered(SECRETS)).isEmpty();
+    }
+}
