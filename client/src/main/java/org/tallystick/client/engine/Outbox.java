@@ -1,11 +1,8 @@
 package org.tallystick.client.engine;
 
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +48,7 @@ final class Outbox implements Traffic {
     private final List<TagKey> tagKeys;
     private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
 
-    /** Lanes that may have a slice to cut, in the order of their turns. */
-    private final Line<Lane> ready = new Line<>();
+    private final Turns turns = new Turns();
 
     /** Oldest first, which is also each lane's order. */
     private final Line<Flight> flights = new Line<>();
@@ -63,8 +59,6 @@ final class Outbox implements Traffic {
     private final Pace pace = new Pace();
     private final Gathering gathering = new Gathering();
     private final Congestion congestion = new Congestion();
-    /** Lanes that may be able to go past congestion. */
-    private final Set<Lane> gathered = new LinkedHashSet<>(2);
 
     private final SendWindow window = new SendWindow();
     private @Nullable Link link;
@@ -115,7 +109,7 @@ final class Outbox implements Traffic {
     void add(int partition, Pending message) {
         Lane lane = lane(partition);
         message.joinQueue(lane.queue);
-        onWaiting(lane);
+        turns.add(lane);
         pump.request();
     }
 
@@ -158,14 +152,15 @@ final class Outbox implements Traffic {
 
     private List<Flight> cut() {
         var fresh = new ArrayList<Flight>(1);
+        boolean wasWindowTight = isWindowTight;
         isWindowTight = false;
-        for (Lane lane; (lane = nextLane()) != null; ) {
+        for (Lane lane; (lane = isCongested() ? turns.nextGathered() : turns.next(wasWindowTight)) != null; ) {
             int neededBytes = lane.nextCostBytes();
             if (inFlightBytes >= window.bytes() || neededBytes > SendWindow.MAX_BYTES - inFlightBytes) {
                 isWindowTight = true;
                 break;
             }
-            ready.leave(lane);
+            turns.remove(lane);
             if (neededBytes > 0) {
                 boolean isExtra = isCongested();
                 Flight flight = lane.cut(SendWindow.MAX_BYTES - inFlightBytes);
@@ -178,31 +173,11 @@ final class Outbox implements Traffic {
                 fresh.add(flight);
                 congestion.onCut(context.now());
                 if (!lane.queue.isEmpty()) {
-                    ready.add(lane);
+                    turns.add(lane);
                 }
             }
         }
         return fresh;
-    }
-
-    private void onWaiting(Lane lane) {
-        ready.add(lane);
-        if (lane.hasGathered()) {
-            gathered.add(lane);
-        }
-    }
-
-    private @Nullable Lane nextLane() {
-        if (!isCongested()) {
-            return ready.first();
-        }
-        for (Iterator<Lane> lanesLeft = gathered.iterator(); lanesLeft.hasNext(); lanesLeft.remove()) {
-            Lane lane = lanesLeft.next();
-            if (lane.isInLine && lane.hasGathered()) {
-                return lane;
-            }
-        }
-        return null;
     }
 
     private boolean isCongested() {
@@ -361,9 +336,9 @@ final class Outbox implements Traffic {
         }
         lateness.onLanded(flight, isAcknowledged);
         if (!flight.lane.queue.isEmpty()) {
-            onWaiting(flight.lane);
+            turns.add(flight.lane);
         }
-        if (!ready.isEmpty()) {
+        if (!turns.isEmpty()) {
             pump.request();
         } else if (flights.isEmpty()) {
             route.rest();
@@ -386,7 +361,7 @@ final class Outbox implements Traffic {
     void failQueued(ClientException error) {
         stoppedBy = error;
         List.copyOf(lanes.values()).forEach(lane -> outcomes.failAll(lane.queue, error));
-        ready.clear();
+        turns.clear();
     }
 
     private void abandonFlights(ClientException error) {
@@ -400,13 +375,7 @@ final class Outbox implements Traffic {
 
     @Override
     public boolean isWaiting() {
-        if (!flights.isEmpty()) {
-            return true;
-        }
-        for (Lane lane; (lane = ready.first()) != null && lane.queue.isEmpty(); ) {
-            ready.leave(lane);
-        }
-        return !ready.isEmpty();
+        return !flights.isEmpty() || !turns.isEmpty();
     }
 
     @Override

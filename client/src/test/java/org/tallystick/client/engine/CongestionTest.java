@@ -52,6 +52,31 @@ class CongestionTest {
     }
 
     @Test
+    void whenTheWindowIsFullTheOldestMessagesGoFirstWhateverTheirPartition() {
+        exchange.await(publisher.send(text("first")));
+        exchange.await(publisher.send(text("first").withPartition(1)));
+        String large = "x".repeat(60_000);
+        exchange.isOrdering = false;
+        for (int i = 0; i < 100; i++) {
+            publisher.send(text(large));
+        }
+        exchange.runFor(10);
+        for (int i = 0; i < 20; i++) {
+            publisher.send(text(large).withPartition(1));
+        }
+        exchange.runFor(10);
+        exchange.isOrdering = true;
+        exchange.runUntil(() -> exchange.log.of(SECOND_ID).size() > 1);
+
+        assertThat(exchange.home().received.stream()
+                        .skip(2)
+                        .map(submission -> submission.header())
+                        .distinct()
+                        .takeWhile(header -> header.partition() == FIRST_ID))
+                .hasSize(100);
+    }
+
+    @Test
     void oneStuckPartitionDoesNotHoldUpTheOthers() {
         exchange.await(publisher.send(text("first")));
         exchange.home().hears = message -> message instanceof ToNode.Publish publish
