@@ -107,7 +107,9 @@ final class Lane extends Line.Item<Lane> {
 
     /** See {@link Congestion}. */
     boolean hasGathered() {
-        return queue.size() >= Congestion.messagesToGather(pipeline.size()) && resends.isEmpty();
+        Pending first = queue.peek();
+        boolean mayFillASlice = first != null && (long) queue.size() * first.record.length >= SLICE_BYTES / 2;
+        return (mayFillASlice || queue.size() >= Congestion.messagesToGather(pipeline.size())) && resends.isEmpty();
     }
 
     private List<Pending> take(int maxBytes) {
