@@ -128,7 +128,13 @@ final class Door {
     }
 
     void onOrdinary(int costBytes) {
-        ordinaryHabit.add(costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom(), shard.nowMicros);
+        ordinaryHabit.add(costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom() || isStrained(), shard.nowMicros);
+    }
+
+    /** If so, senders hold back by themselves, and an open door does not show what they would send. */
+    boolean isStrained() {
+        return Math.max(usualDelay.excessMicros(shard.nowMicros), ordinary.oldestAgeMicros() - usualDelay.micros())
+                > ORDINARY_SLACK_MICROS;
     }
 
     void onCertified(Window.Ticket ticket) {

@@ -58,7 +58,7 @@ final class Intake {
         int costBytes = costOf(slice);
         boolean isOrdinary = isOrdinary(slice);
         boolean isHeld = !waiting.isEmpty() || !door.isOpen(isOrdinary);
-        habit.add(slice.submission().sizeBytes(), isHeld, shard.nowMicros);
+        habit.add(slice.submission().sizeBytes(), isHeld || door.isStrained(), shard.nowMicros);
         if (!isHeld) {
             return submit(slice, costBytes, isOrdinary ? door.ordinary : door.bulk);
         }

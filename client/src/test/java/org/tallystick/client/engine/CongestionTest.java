@@ -68,7 +68,8 @@ class CongestionTest {
         exchange.isOrdering = true;
         exchange.runUntil(() -> exchange.log.of(SECOND_ID).size() > 1);
 
-        assertThat(exchange.home().received.stream()
+        assertThat(exchange.nodes.stream()
+                        .flatMap(node -> node.received.stream())
                         .skip(2)
                         .map(submission -> submission.header())
                         .distinct()
