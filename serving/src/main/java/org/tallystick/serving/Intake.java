@@ -213,7 +213,7 @@ final class Intake {
     }
 
     private boolean isOrdinary(Authentic slice) {
-        return ordinaryBytes + costOf(slice) <= shard.doorSizes.ordinaryShareBytes()
+        return ordinaryBytes + bulkBytes + costOf(slice) <= shard.doorSizes.ordinaryShareBytes()
                 || habit.covers(slice.submission().sizeBytes(), shard.nowMicros);
     }
 
