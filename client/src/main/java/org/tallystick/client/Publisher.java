@@ -1,6 +1,8 @@
 package org.tallystick.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.Pending;
 import org.tallystick.client.engine.PublisherEngine;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
@@ -86,6 +89,37 @@ public final class Publisher implements AutoCloseable {
         return Optional.of(pending.receipt());
     }
 
+    /**
+     * Sends messages to one partition in one slice, so that they get consecutive offsets. Over 4,096 of them or 1 MiB take
+     * several slices. It never waits, and takes them even if the buffer is full: the caller bounds what it has out.
+     *
+     * @param firstSequence as in {@link OutgoingMessage#withSequence}, or null to take the next ones
+     * @throws ClientException if one is too large, and then none is sent
+     */
+    public List<CompletableFuture<Receipt>> sendTogether(
+            TopicPartition partition, @Nullable Long firstSequence, List<Content> contents) {
+        if (firstSequence != null && firstSequence >>> 61 != 0) {
+            throw new IllegalArgumentException(firstSequence + " is not a sequence number");
+        }
+        List<Pending> messages = Pending.together(partition, firstSequence, contents, options.compression());
+        if (isClosed || client.isClosing()) {
+            throw TallyClient.closedError();
+        }
+        var receipts = new ArrayList<CompletableFuture<Receipt>>(messages.size());
+        long bytes = 0;
+        for (Pending message : messages) {
+            receipts.add(message.receipt());
+            bytes += message.costBytes();
+        }
+        buffer.takeAnyway(bytes);
+        driver.submit(() -> messages.forEach(engine()::send));
+        if (client.isClosing()) {
+            client.whenClosed(
+                    () -> receipts.forEach(receipt -> receipt.completeExceptionally(TallyClient.closedError())));
+        }
+        return receipts;
+    }
+
     /** Completes when {@link #trySend} would accept a message. */
     public CompletableFuture<Void> whenRoom() {
         return buffer.whenRoom();
@@ -114,6 +148,12 @@ public final class Publisher implements AutoCloseable {
         if (client.mayBlock()) {
             Waiting.atMost(closed, Waiting.CLOSE_WAIT);
         }
+    }
+
+    /** Fails the messages that are left, and never waits. */
+    public void abort() {
+        isClosed = true;
+        driver.submit(() -> engine().close());
     }
 
     /** Waits up to 30 seconds. */

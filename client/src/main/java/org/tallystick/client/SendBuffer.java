@@ -36,6 +36,10 @@ final class SendBuffer {
         return tryTake(bytes) || awaitAndTake(bytes, TimeUnit.NANOSECONDS.convert(wait));
     }
 
+    void takeAnyway(long bytes) {
+        usedBytes.addAndGet(bytes);
+    }
+
     private boolean tryTake(int bytes) {
         for (long used; (used = usedBytes.get()) < limitBytes; ) {
             if (usedBytes.compareAndSet(used, used + bytes)) {

@@ -3,6 +3,7 @@ package org.tallystick.client;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,12 +13,15 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Extension;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -113,6 +117,30 @@ public final class TallyClient implements AutoCloseable {
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
     public CompletableFuture<Extension> proveExtension(Position saved) {
         return call(() -> driver.engine.proveExtension(saved));
+    }
+
+    /** Which offsets a partition holds. */
+    public CompletableFuture<LogSpan> span(TopicPartition partition) {
+        return call(() -> driver.engine.queries().span(partition));
+    }
+
+    /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
+    public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition partition, long offset) {
+        return call(() -> driver.engine.queries().receiptAt(partition, offset));
+    }
+
+    /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
+    public CompletableFuture<Long> offsetAt(TopicPartition partition, long timeMillis) {
+        return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
+    }
+
+    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, int instance) {
+        return call(() -> driver.engine.queries().lastOf(partition, instance));
+    }
+
+    /** A value of this app's own, kept in a topic that it may publish to and read. */
+    public Register register(String topic, String name) {
+        return new Register(this, topic, name);
     }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */

@@ -106,6 +106,10 @@ public final class ClientEngine {
         return result;
     }
 
+    public LogQueries queries() {
+        return new LogQueries(context, routes, topics);
+    }
+
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
         topics.find(

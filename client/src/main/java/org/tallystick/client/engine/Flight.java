@@ -52,7 +52,7 @@ final class Flight extends Line.Item<Flight> {
         return records.sizeBytes() + OVERHEAD_BYTES;
     }
 
-    /** Whether the application chose its sequence number. If so it holds one message. */
+    /** Whether the application chose its sequence numbers. If so it holds one message, or one run of them. */
     boolean isPinned() {
         return messages.get(0).sequence != null;
     }

@@ -11,6 +11,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
@@ -44,7 +45,7 @@ final class Lane extends Line.Item<Lane> {
     /** Slices that would extend the log, in order. */
     private final Deque<Flight> pipeline = new ArrayDeque<>(1);
 
-    /** Single records under numbers that the log has passed. They only fetch the proof of what it holds. */
+    /** Slices under numbers that the log has passed. They only fetch the proof of what it holds. */
     private final List<Flight> resends = new ArrayList<>();
 
     private long session;
@@ -74,7 +75,7 @@ final class Lane extends Line.Item<Lane> {
         Flight last = pipeline.peekLast();
         boolean mayFollow = last == null
                 || (ownsNumbers && !last.maySkip && (first.sequence == null || first.sequence == nextSequence));
-        return mayFollow || isResend(first) ? first.record.length + Flight.OVERHEAD_BYTES : 0;
+        return mayFollow || isResend(first) ? first.bytesInSlice() + Flight.OVERHEAD_BYTES : 0;
     }
 
     private boolean isResend(Pending message) {
@@ -115,10 +116,15 @@ final class Lane extends Line.Item<Lane> {
     private List<Pending> take(int maxBytes) {
         var taken = new ArrayList<Pending>(1);
         int bytes = 0;
-        for (Pending next; (next = queue.peek()) != null && taken.size() < Limits.MAX_SLICE_RECORDS; ) {
-            bytes += Integer.BYTES + next.record.length;
-            if (!taken.isEmpty() && (bytes > maxBytes || next.sequence != null || taken.get(0).sequence != null)) {
-                break;
+        Pending.Run run = null;
+        for (Pending next; (next = queue.peek()) != null; run = next.run) {
+            if (run == null || !run.equals(next.run)) {
+                bytes += next.bytesInSlice();
+                boolean fits = bytes <= maxBytes
+                        && taken.size() + (next.run == null ? 1 : next.run.count) <= Limits.MAX_SLICE_RECORDS;
+                if (!taken.isEmpty() && (!fits || next.sequence != null || taken.get(0).sequence != null)) {
+                    break;
+                }
             }
             queue.remove().queue = null;
             taken.add(next);
@@ -212,7 +218,9 @@ final class Lane extends Line.Item<Lane> {
                 "The log took " + (flight.isPinned() ? "a" : "this")
                         + " message under its sequence number, and has since trimmed it, so there is no receipt. Nothing was logged twice. Do not send it again.",
                 proof);
-        flight.messages.forEach(message -> outcomes.fail(message, error));
+        int passed = countBelow(proof.entry().nextSequence(), flight);
+        flight.messages.subList(0, passed).forEach(message -> outcomes.fail(message, error));
+        requeueFrom(passed, flight);
         outbox.onLanded(flight, true);
         return true;
     }
@@ -231,23 +239,40 @@ final class Lane extends Line.Item<Lane> {
 
     /** P4: the same bytes get the original receipt, and other bytes the proof of what is there. */
     private boolean settlePinned(Flight flight, ToClient.Logged holder) {
-        Pending message = flight.messages.get(0);
         SliceProof proof = holder.proof();
-        int index = (int) (flight.header.firstSequence() - proof.header().firstSequence());
-        if (holder.recordHashes().get(index).equals(flight.records.hashes().get(0))) {
-            outcomes.acknowledge(message, receipt(message, new MerkleTree(holder.recordHashes()).path(index), proof));
+        var tree = new MerkleTree(holder.recordHashes());
+        List<Digest> own = flight.records.hashes();
+        int passed = countBelow(proof.header().nextSequence(), flight);
+        ClientException conflict = null;
+        for (int i = 0; i < passed; i++) {
+            Pending message = flight.messages.get(i);
+            long sequence = flight.header.firstSequence() + i;
+            int index = (int) (sequence - proof.header().firstSequence());
+            if (holder.recordHashes().get(index).equals(own.get(i))) {
+                outcomes.acknowledge(message, receipt(message, tree.path(index), proof));
+            } else {
+                conflict = new ClientException(
+                        Failure.SEQUENCE_CONFLICT,
+                        "Sequence number " + sequence + " already holds different bytes, at"
+                                + " offset " + (proof.firstOffset() + index)
+                                + ". This message was not published."
+                                + " A resend must repeat the original exactly; a new message needs a new number.",
+                        proof);
+                outcomes.fail(message, conflict);
+            }
+        }
+        if (conflict == null) {
+            requeueFrom(passed, flight);
         } else {
-            outcomes.fail(
-                    message,
-                    new ClientException(
-                            Failure.SEQUENCE_CONFLICT,
-                            "Sequence number " + flight.header.firstSequence() + " already holds different bytes, at"
-                                    + " offset " + (proof.firstOffset() + index) + ". This message was not published."
-                                    + " A resend must repeat the original exactly; a new message needs a new number.",
-                            proof));
+            outcomes.failAll(new ArrayDeque<>(flight.messages.subList(passed, flight.messages.size())), conflict);
         }
         outbox.onLanded(flight, true);
         return true;
+    }
+
+    /** A slice that is sent again may reach further than the one that the log holds. */
+    private static int countBelow(long sequence, Flight flight) {
+        return (int) Math.min(flight.messages.size(), sequence - flight.header.firstSequence());
     }
 
     private void onRuledOut(Flight flight, ToClient.Logged rival) {
@@ -277,7 +302,13 @@ final class Lane extends Line.Item<Lane> {
 
     /** Puts the messages of a slice that can never be logged back at the front of the queue. */
     private void renumber(Flight flight) {
-        for (int i = flight.messages.size() - 1; i >= 0; i--) {
+        requeueFrom(0, flight);
+        outbox.onLanded(flight, false);
+        outbox.onRenumbered(++renumberings);
+    }
+
+    private void requeueFrom(int first, Flight flight) {
+        for (int i = flight.messages.size() - 1; i >= first; i--) {
             Pending message = flight.messages.get(i);
             if (outcomes.isWanted(message)) {
                 message.queue = queue;
@@ -286,8 +317,6 @@ final class Lane extends Line.Item<Lane> {
                 outcomes.release(message);
             }
         }
-        outbox.onLanded(flight, false);
-        outbox.onRenumbered(++renumberings);
     }
 
     @Nullable

@@ -326,7 +326,8 @@ final class Outbox implements Traffic {
             holdMicros = FIRST_HOLD_MICROS;
             pace.onAcknowledged(context.now() - flight.waitingSinceMicros);
             congestion.onAcknowledged(context.now() - flight.waitingSinceMicros);
-            if (!flight.isPinned()) {
+            // A repeat is answered from the log, so its time says nothing of the queue.
+            if (!flight.isPinned() || flight.logged != null) {
                 long tookMicros = context.now() - flight.cutAtMicros;
                 gathering.onAcknowledged(tookMicros);
                 // A wait that all members' clients share is not this publisher's doing.

@@ -1,12 +1,17 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Limits;
 
 /** A message from the moment it is encoded, which any thread may do, until the engine lets go of it. */
 public final class Pending extends Line.Item<Pending> {
@@ -23,6 +28,16 @@ public final class Pending extends Line.Item<Pending> {
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
 
     long acceptedAtMicros;
+
+    /** The messages that it shares a slice with, if it was sent as one of several. */
+    @Nullable
+    Run run;
+
+    /** Messages that get consecutive offsets, because they make one slice. */
+    static final class Run {
+        int count;
+        int bytes;
+    }
 
     /** The queue that holds it, or null once it is in a slice. */
     @Nullable
@@ -51,6 +66,36 @@ public final class Pending extends Line.Item<Pending> {
                 keyHash,
                 message.sequence(),
                 message.content().encode(compression));
+    }
+
+    /** Like {@link #of}, for messages that go to one partition in as few slices as can hold them. */
+    public static List<Pending> together(
+            TopicPartition partition, @Nullable Long firstSequence, List<Content> contents, Compression compression) {
+        var messages = new ArrayList<Pending>(contents.size());
+        var run = new Run();
+        Integer index = partition.partition();
+        for (Content content : contents) {
+            var message = new Pending(
+                    partition.topic(),
+                    index,
+                    null,
+                    firstSequence == null ? null : firstSequence + messages.size(),
+                    content.encode(compression));
+            int bytes = Integer.BYTES + message.record.length;
+            if (run.count == Limits.MAX_SLICE_RECORDS || run.bytes + bytes > Limits.MAX_SLICE_BODY_BYTES) {
+                run = new Run();
+            }
+            run.count++;
+            run.bytes += bytes;
+            message.run = run;
+            messages.add(message);
+        }
+        return messages;
+    }
+
+    /** What a slice needs room for, to take this message and the rest of its run. */
+    int bytesInSlice() {
+        return run == null ? Integer.BYTES + record.length : run.bytes;
     }
 
     public CompletableFuture<Receipt> receipt() {

@@ -41,6 +41,10 @@ final class ProvenCheckpoint implements Survey.Inquiry {
                 : ChainHead.at(newest.batch().header());
     }
 
+    ChainHead trimPoint() {
+        return newest == null ? head() : newest.checkpoint().start().head();
+    }
+
     @Override
     public boolean accept(int member, ToClient answer) throws InvalidProofException {
         if (!(answer instanceof ToClient.LatestCheckpoint reply)) {

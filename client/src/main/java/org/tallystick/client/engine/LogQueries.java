@@ -1,0 +1,226 @@
+package org.tallystick.client.engine;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Single questions about a partition's log. Every answer is proven, and "there is nothing newer" takes a quorum. */
+public final class LogQueries {
+    private final Context context;
+    private final Routes routes;
+    private final Topics topics;
+
+    private record Place(TopicPartition name, int partition, int group) {}
+
+    LogQueries(Context context, Routes routes, Topics topics) {
+        this.context = context;
+        this.routes = routes;
+        this.topics = topics;
+    }
+
+    public CompletableFuture<LogSpan> span(TopicPartition name) {
+        return in(name, this::span);
+    }
+
+    private CompletableFuture<LogSpan> span(Place place) {
+        var checkpoint = new ProvenCheckpoint(context, place.partition, null);
+        var end = new ProvenHead(context, place.partition);
+        return survey(place, checkpoint).thenCombine(survey(place, end), (some, heads) -> {
+            if (some == 0 || heads == 0) {
+                throw tooFew(place);
+            }
+            // The two are asked side by side, so the checkpoint may be the newer.
+            var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
+            return new LogSpan(
+                    Position.after(place.name, checkpoint.trimPoint()),
+                    Position.after(place.name, newest),
+                    heads < context.quorum());
+        });
+    }
+
+    /** Empty if the log has not reached the offset, or has trimmed it. */
+    public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition name, long offset) {
+        return in(
+                name,
+                place -> span(place).thenCompose(span -> {
+                    if (span.holds(offset)) {
+                        return receiptAt(place, offset).thenApply(Optional::of);
+                    }
+                    if (span.possiblyStale() && offset >= span.end().nextOffset()) {
+                        throw tooFew(place);
+                    }
+                    return CompletableFuture.completedFuture(Optional.empty());
+                }));
+    }
+
+    private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
+        return rangeAt(place, offset).thenApply(range -> {
+            Batch batch = range.first();
+            int index = (int) (offset - batch.header().firstOffset());
+            int slice = 0;
+            while (index >= batch.slices().get(slice).header().count()) {
+                index -= batch.slices().get(slice++).header().count();
+            }
+            Records records = batch.slices().get(slice).records();
+            return new Receipt(
+                    records.toList().get(index),
+                    new MerkleTree(records.hashes()).path(index),
+                    SliceProof.of(range, 0, slice),
+                    context.roster.charterOf(place.group));
+        });
+    }
+
+    private CompletableFuture<CertifiedRange> rangeAt(Place place, long offset) {
+        return new Lookup(
+                        context,
+                        routes.main(place.group),
+                        place.partition,
+                        id -> new ToNode.Locate(id, place.partition, offset),
+                        range -> range.first().header().firstOffset() <= offset
+                                && offset < range.first().header().nextOffset())
+                .start();
+    }
+
+    /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
+    public CompletableFuture<Long> offsetAt(TopicPartition name, long timeMillis) {
+        return in(
+                name,
+                place -> span(place).thenCompose(span -> {
+                    var search = new TimeSearch(place, timeMillis, span);
+                    if (search.low == search.high || span.end().batch().timeMillis() < timeMillis) {
+                        return CompletableFuture.completedFuture(search.high);
+                    }
+                    long asked = Math.max(0, timeMillis);
+                    return new Lookup(
+                                    context,
+                                    routes.main(place.group),
+                                    place.partition,
+                                    id -> new ToNode.LocateTime(id, place.partition, asked),
+                                    range -> true)
+                            .start()
+                            .thenCompose(claimed -> search.narrow(claimed, true));
+                }));
+    }
+
+    /** A binary search. An honest member's claim and a look at the message before it settle it at once. */
+    private final class TimeSearch {
+        private final Place place;
+        private final long timeMillis;
+        private long low;
+        private long high;
+
+        TimeSearch(Place place, long timeMillis, LogSpan span) {
+            this.place = place;
+            this.timeMillis = timeMillis;
+            this.low = span.start().nextOffset();
+            this.high = span.end().nextOffset();
+        }
+
+        CompletableFuture<Long> narrow(CertifiedRange seen, boolean isClaim) {
+            for (Batch batch : seen.batches()) {
+                if (batch.header().timeMillis() < timeMillis) {
+                    low = Math.max(low, batch.header().nextOffset());
+                } else {
+                    high = Math.min(high, batch.header().firstOffset());
+                }
+            }
+            return low >= high
+                    ? CompletableFuture.completedFuture(low)
+                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1).thenCompose(next -> narrow(next, false));
+        }
+    }
+
+    /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
+    public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, int instance) {
+        var publisher = new PublisherId(context.identity.credential().app(), instance);
+        return in(name, place -> {
+            var latest = new LatestSlice(publisher, place.partition);
+            return survey(place, latest).thenCompose(answers -> {
+                if (answers < context.quorum()) {
+                    throw tooFew(place);
+                }
+                return latest.lastOffset < 0
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : receiptAt(name, latest.lastOffset);
+            });
+        });
+    }
+
+    private final class LatestSlice implements Survey.Inquiry {
+        private final PublisherId publisher;
+        private final int partition;
+        private long lastOffset = -1;
+
+        LatestSlice(PublisherId publisher, int partition) {
+            this.publisher = publisher;
+            this.partition = partition;
+        }
+
+        @Override
+        public ToNode question(long id) {
+            return new ToNode.SequenceQuery(id, publisher, partition);
+        }
+
+        @Override
+        public boolean accept(int member, ToClient answer) throws InvalidProofException {
+            SliceProof slice = answer instanceof ToClient.Latest latest ? latest.proof() : null;
+            if (slice != null && slice.firstOffset() > lastOffset) {
+                check(
+                        slice.header().publisher().equals(publisher)
+                                && slice.header().partition() == partition,
+                        "the proof is for another publisher or partition");
+                context.verifier.verify(slice);
+                lastOffset = slice.firstOffset() + slice.header().count() - 1;
+            }
+            return answer instanceof ToClient.Latest;
+        }
+    }
+
+    private <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
+        var found = new CompletableFuture<Place>();
+        int index = name.partition();
+        topics.find(
+                name.topic(),
+                context.requestDeadline(),
+                topic -> {
+                    if (index < topic.partitionCount()) {
+                        found.complete(new Place(name, topic.partitionId(index), topic.groupOf(index)));
+                    } else {
+                        found.completeExceptionally(Topics.noSuchPartition(topic, index));
+                    }
+                },
+                found::completeExceptionally);
+        return found.thenCompose(question);
+    }
+
+    /** Completes with the number of members that answered. */
+    private CompletableFuture<Integer> survey(Place place, Survey.Inquiry inquiry) {
+        var answers = new CompletableFuture<Integer>();
+        Survey.run(context, routes.main(place.group), inquiry, answers::complete);
+        return answers;
+    }
+
+    private static ClientException tooFew(Place place) {
+        return new ClientException(
+                Failure.UNAVAILABLE,
+                "Too few members answered to be sure of what " + place.name
+                        + " holds. Check their status, then try again.");
+    }
+}

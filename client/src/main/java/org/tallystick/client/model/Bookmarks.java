@@ -1,0 +1,82 @@
+package org.tallystick.client.model;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Names;
+
+/** Where a reader, or a Kafka consumer group, goes on in each partition. It is kept as one value in the exchange. */
+public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements Encodable {
+    public static final Bookmarks NONE = new Bookmarks(Map.of());
+    public static final int MAX_NOTE_BYTES = 4096;
+    private static final int FORMAT = 1;
+
+    /**
+     * @param batch pins the history that was read. Kafka's consumers commit only an offset
+     * @param note the application's own text
+     */
+    public record Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
+        public Start startIn(TopicPartition partition) {
+            return batch == null ? Start.offset(nextOffset) : new Position(partition, nextOffset, batch);
+        }
+    }
+
+    public Bookmarks {
+        byPartition = Map.copyOf(byPartition);
+    }
+
+    /** The name of the register that holds a group's bookmarks. */
+    public static String registerOf(String group) {
+        return "group/" + group;
+    }
+
+    public Bookmarks with(Map<TopicPartition, Bookmark> newer) {
+        var all = new HashMap<>(byPartition);
+        all.putAll(newer);
+        return new Bookmarks(all);
+    }
+
+    public Bookmarks with(Collection<Position> positions) {
+        var newer = new HashMap<TopicPartition, Bookmark>();
+        positions.forEach(at -> newer.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
+        return with(newer);
+    }
+
+    public static Bookmarks decode(byte[] bytes) {
+        return ByteReader.decode(bytes, in -> {
+            MalformedException.require(in.u8() == FORMAT, "these are not bookmarks, or a later release wrote them");
+            var all = new HashMap<TopicPartition, Bookmark>();
+            in.list(
+                            Limits.MIB,
+                            entry -> Map.entry(
+                                    new TopicPartition(entry.string(Names.MAX_LENGTH), entry.u32()),
+                                    new Bookmark(
+                                            entry.u64(),
+                                            entry.optional(ChainHead::read),
+                                            entry.string(MAX_NOTE_BYTES))))
+                    .forEach(entry -> all.put(entry.getKey(), entry.getValue()));
+            return new Bookmarks(all);
+        });
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(FORMAT).u32(byPartition.size());
+        byPartition.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(
+                        Comparator.comparing(TopicPartition::topic).thenComparing(TopicPartition::partition)))
+                .forEachOrdered(entry -> out.string(entry.getKey().topic())
+                        .u32(entry.getKey().partition())
+                        .i64(entry.getValue().nextOffset())
+                        .optional(entry.getValue().batch())
+                        .string(entry.getValue().note()));
+    }
+}
