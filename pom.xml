@@ -23,6 +23,7 @@
     <module>storage</module>
     <module>serving</module>
     <module>node</module>
+    <module>gateway</module>
     <module>cli</module>
     <module>simulator</module>
     <module>adversary</module>
@@ -105,6 +106,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

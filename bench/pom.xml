@@ -45,7 +45,6 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
-      <version>4.4.0</version>
     </dependency>
   </dependencies>
 </project>

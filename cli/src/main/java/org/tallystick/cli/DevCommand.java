@@ -11,12 +11,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
+import org.tallystick.transport.config.ClientProfile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -40,6 +43,12 @@ final class DevCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "For a new exchange: how many nodes each member runs. Default: 1.")
     private @Nullable Integer groups;
+
+    @Option(
+            names = "--kafka-port",
+            paramLabel = "N",
+            description = "For the Kafka gateway. Default: 9092, or any if that is taken.")
+    private @Nullable Integer kafkaPort;
 
     private volatile boolean isStopping;
     private volatile int exitCode;
@@ -90,7 +99,7 @@ final class DevCommand implements Callable<Integer> {
         return folder;
     }
 
-    private void start(LocalExchange exchange) {
+    private void start(LocalExchange exchange) throws IOException {
         ExchangeFolder folder = exchange.folder();
         System.err.println("Starting " + folder.nodeCount() + " nodes.");
         try {
@@ -105,8 +114,25 @@ final class DevCommand implements Callable<Integer> {
                     folder.roster().group(node.group()).node(node.member()).clientAddress(),
                     node.process().map(process -> Long.toString(process.pid())).orElse("none"));
         }
+        System.err.printf(
+                "  %-14s %s%n",
+                "Kafka gateway",
+                startGateway(ClientProfile.read(folder.profileFile())).address());
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
                 + folder.profileFile());
+    }
+
+    /** It ends with this process. */
+    private Gateway startGateway(ClientProfile profile) throws IOException {
+        try {
+            return new Gateway(
+                    GatewayOptions.onLoopback(kafkaPort == null ? GatewayOptions.DEFAULT_PORT : kafkaPort, profile));
+        } catch (IOException taken) {
+            if (kafkaPort != null) {
+                throw taken;
+            }
+            return new Gateway(GatewayOptions.onLoopback(0, profile));
+        }
     }
 
     /** A node that ends is not restarted: people kill them on purpose, to see what happens. */

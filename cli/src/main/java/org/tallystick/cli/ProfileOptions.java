@@ -47,6 +47,10 @@ final class ProfileOptions {
     }
 
     ClientProfile read() {
+        return read(file);
+    }
+
+    static ClientProfile read(@Nullable Path file) {
         if (file == null || !isGiven()) {
             throw new CommandException("""
                     No profile was given. Pass --profile FILE, or set TALLY_PROFILE.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
@@ -19,6 +20,8 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.Topics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,6 +71,13 @@ final class SubscribeCommand implements Callable<Integer> {
                     + " this, only the value is printed, with any line feed in it as \\n.")
     private boolean json;
 
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description =
+                    "Go on from where this group left off, and save in the exchange what has been printed. It shares that with the Kafka consumer group of this name. One reader at a time.")
+    private @Nullable String group;
+
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
 
@@ -75,9 +85,12 @@ final class SubscribeCommand implements Callable<Integer> {
     public Integer call() {
         Start start = start();
         try (TallyClient client = profile.connect();
-                Subscriber subscriber = client.newSubscriber()) {
-            Topics.find(client, topicName, partition);
-            if (partition == null) {
+                Subscriber subscriber = client.newSubscriber();
+                SavedPositions saved = group == null ? null : client.savedPositions(group)) {
+            Topic topic = Topics.find(client, topicName, partition);
+            if (saved != null) {
+                saved.resume(subscriber, topic, start).join();
+            } else if (partition == null) {
                 subscriber.subscribe(topicName, start).join();
             } else {
                 subscriber.seek(new TopicPartition(topicName, partition), start).join();
@@ -85,7 +98,7 @@ final class SubscribeCommand implements Callable<Integer> {
             if (start == Start.Landmark.END) {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
-            print(subscriber);
+            print(subscriber, saved);
             return 0;
         } catch (IOException e) {
             // As in `tally subscribe | head`, the reader has seen all that it wants.
@@ -103,6 +116,9 @@ final class SubscribeCommand implements Callable<Integer> {
         if (Collections.frequency(List.of(fromBeginning, offset != null, sinceMillis != null), true) > 1) {
             throw new CommandException("Give only one of --from-beginning, --offset and --since.");
         }
+        if (group != null && partition != null) {
+            throw new CommandException("A group reads every partition. Leave out --group or --partition.");
+        }
         if (sinceMillis != null) {
             return Start.time(sinceMillis);
         }
@@ -112,7 +128,7 @@ final class SubscribeCommand implements Callable<Integer> {
         return fromBeginning ? Start.beginning() : Start.end();
     }
 
-    private void print(Subscriber subscriber) throws IOException {
+    private void print(Subscriber subscriber, @Nullable SavedPositions saved) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
@@ -125,12 +141,16 @@ final class SubscribeCommand implements Callable<Integer> {
                 }
                 throw new CommandException("Only " + printed + " of " + Text.count(max, "message") + " came.");
             }
-            for (Message message : messages.subList(0, (int) Math.min(messages.size(), max - printed))) {
+            List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
+            for (Message message : taken) {
                 out.write(json ? MessageLines.json(message) : MessageLines.plain(message, isTerminal));
                 out.write('\n');
                 printed++;
             }
             out.flush();
+            if (saved != null && !taken.isEmpty()) {
+                saved.save(taken.stream().map(Message::positionAfter).toList()).join();
+            }
         }
     }
 

@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
             TopicCommand.class,
             PublishCommand.class,
             SubscribeCommand.class,
+            GatewayCommand.class,
+            ReceiptCommand.class,
             VerifyCommand.class,
             StatusCommand.class,
             DoctorCommand.class,

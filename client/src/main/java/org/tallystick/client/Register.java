@@ -6,14 +6,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 
 /**
  * One named value that an app keeps in the exchange, such as where it has read up to. Thread-safe.
@@ -26,7 +33,10 @@ public final class Register implements AutoCloseable {
     /** Publisher instances from here on are chosen by names. */
     public static final int FIRST_INSTANCE = 1 << 30;
 
+    private static final int PARTITIONS = 8;
+
     private final TallyClient client;
+    private final String member;
     private final String topic;
     private final String name;
     private final byte[] key;
@@ -36,27 +46,46 @@ public final class Register implements AutoCloseable {
     private byte @Nullable [] next;
     private boolean isWriting;
 
-    Register(TallyClient client, String topic, String name) {
+    Register(TallyClient client, String member, String name) {
         this.client = client;
-        this.topic = topic;
+        this.member = member;
+        this.topic = topicOf(member);
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         this.hash = MerkleTree.leafHash(out -> out.raw(key)).a();
+    }
+
+    /** Holds the registers of a member's apps. The first write creates it, for that member's apps only. */
+    public static String topicOf(String member) {
+        return member + ".registers";
+    }
+
+    private CompletableFuture<Topic> createTopic() {
+        Audience own = Audience.of(member);
+        return client.createTopic(new CreateTopic(topic, PARTITIONS, Retention.DEFAULT, false, 1, new Access(own, own)))
+                .thenApply(TopicCreation::topic);
+    }
+
+    private static boolean isMissing(Throwable error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        return cause instanceof ClientException known && known.failure() == Failure.NO_SUCH_TOPIC;
     }
 
     private int instance() {
         return FIRST_INSTANCE | (int) (hash & (FIRST_INSTANCE - 1));
     }
 
-    private CompletableFuture<TopicPartition> partition() {
-        return client.topic(topic)
-                .thenApply(found -> new TopicPartition(topic, (int) ((hash >>> 32) % found.partitionCount())));
+    private int partitionIn(Topic found) {
+        return (int) ((hash >>> 32) % found.partitionCount());
     }
 
     /** The value that was last written, as a quorum of members can prove it. */
     public CompletableFuture<Optional<byte[]>> read() {
-        return partition()
-                .thenCompose(partition -> client.lastOf(partition, instance()))
+        return client.topic(topic)
+                .thenCompose(found -> client.lastOf(new TopicPartition(topic, partitionIn(found)), instance()))
+                .exceptionallyCompose(error -> isMissing(error)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error))
                 .thenApply(last -> last.map(receipt -> {
                     if (!Arrays.equals(key, receipt.content().key())) {
                         throw new ClientException(
@@ -95,12 +124,18 @@ public final class Register implements AutoCloseable {
             isWriting = value != null;
         }
         if (value != null) {
-            partition()
-                    .thenCompose(partition -> publisher()
-                            .send(OutgoingMessage.of(topic, value).withKey(key).withPartition(partition.partition())))
+            client.topic(topic)
+                    .exceptionallyCompose(
+                            error -> isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error))
+                    .thenCompose(found -> publisher()
+                            .send(OutgoingMessage.of(topic, value).withKey(key).withPartition(partitionIn(found))))
                     .whenComplete((receipt, error) -> {
-                        for (CompletableFuture<Void> written : waiting) {
-                            var unused = error == null ? written.complete(null) : written.completeExceptionally(error);
+                        if (error == null) {
+                            waiting.forEach(written -> written.complete(null));
+                        } else {
+                            // It may have been fenced, and the next write is to take the value back.
+                            close();
+                            waiting.forEach(written -> written.completeExceptionally(error));
                         }
                         writeNext();
                     });
@@ -121,6 +156,7 @@ public final class Register implements AutoCloseable {
         Publisher open;
         synchronized (this) {
             open = publisher;
+            publisher = null;
         }
         if (open != null) {
             open.abort();

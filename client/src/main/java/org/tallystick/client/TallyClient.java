@@ -138,9 +138,15 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().lastOf(partition, instance));
     }
 
-    /** A value of this app's own, kept in a topic that it may publish to and read. */
-    public Register register(String topic, String name) {
-        return new Register(this, topic, name);
+    /** A value of this app's own, kept in the exchange. */
+    public Register register(String name) {
+        return new Register(
+                this, roster().memberName(identity.credential().app().member()), name);
+    }
+
+    /** Where a reader, or the Kafka consumer group, of this name goes on. */
+    public SavedPositions savedPositions(String group) {
+        return new SavedPositions(register("group/" + group));
     }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */

@@ -45,7 +45,8 @@ class ArchitectureTest {
             Map.entry("storage", List.of("ledger", "consensus")),
             Map.entry("serving", List.of("ledger", "consensus")),
             Map.entry("node", List.of("ledger", "transport", "consensus", "storage", "serving")),
-            Map.entry("cli", List.of("ledger", "transport", "client", "node")),
+            Map.entry("gateway", List.of("ledger", "transport", "client")),
+Map.entry("cli", List.of("ledger", "transport", "client", "node", "gateway")),
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
             Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client")),
@@ -57,7 +58,7 @@ class ArchitectureTest {
     static final Set<String> MODULES = new TreeSet<>(MAY_USE.keySet());
 
     private static final List<String> SHIPPED =
-            List.of("ledger", "transport", "client", "consensus", "storage", "serving", "node", "cli");
+            List.of("ledger", "transport", "client", "consensus", "storage", "serving", "node", "gateway", "cli");
 
     private static final JavaClasses CODE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -1,6 +1,5 @@
 package org.tallystick.client.model;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,21 +32,10 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements En
         byPartition = Map.copyOf(byPartition);
     }
 
-    /** The name of the register that holds a group's bookmarks. */
-    public static String registerOf(String group) {
-        return "group/" + group;
-    }
-
     public Bookmarks with(Map<TopicPartition, Bookmark> newer) {
         var all = new HashMap<>(byPartition);
         all.putAll(newer);
         return new Bookmarks(all);
-    }
-
-    public Bookmarks with(Collection<Position> positions) {
-        var newer = new HashMap<TopicPartition, Bookmark>();
-        positions.forEach(at -> newer.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
-        return with(newer);
     }
 
     public static Bookmarks decode(byte[] bytes) {
@@ -72,7 +60,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements En
         out.u8(FORMAT).u32(byPartition.size());
         byPartition.entrySet().stream()
                 .sorted(Map.Entry.comparingByKey(
-                        Comparator.comparing(TopicPartition::topic).thenComparing(TopicPartition::partition)))
+                        Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition)))
                 .forEachOrdered(entry -> out.string(entry.getKey().topic())
                         .u32(entry.getKey().partition())
                         .i64(entry.getValue().nextOffset())

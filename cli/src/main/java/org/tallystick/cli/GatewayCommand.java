@@ -1,0 +1,138 @@
+package org.tallystick.cli;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.gateway.wire.Entrance;
+import org.tallystick.gateway.wire.Users;
+import org.tallystick.transport.config.ClientProfile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "gateway", description = "Let Kafka clients use the exchange. Runs in the foreground.")
+final class GatewayCommand implements Callable<Integer> {
+    @Option(
+            names = "--profile",
+            paramLabel = "FILE",
+            defaultValue = "${env:TALLY_PROFILE}",
+            description =
+                    "The app that every Kafka client acts as, on loopback. Default: TALLY_PROFILE from the environment.")
+    private @Nullable Path profile;
+
+    @Option(
+            names = "--host",
+            paramLabel = "ADDRESS",
+            description = "Where to listen. Default: 127.0.0.1. Any other needs --users.")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--port", paramLabel = "N", description = "Default: 9092.")
+    private int port = GatewayOptions.DEFAULT_PORT;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The name by which clients reach it. Default: that of --host.")
+    private @Nullable String advertised;
+
+    @Option(
+            names = "--users",
+            paramLabel = "FILE",
+            description = "Ask for TLS and a password, and take each user's app from this file.")
+    private @Nullable Path users;
+
+    @Option(
+            names = "--certificate",
+            paramLabel = "FILE",
+            description = "With --users: the TLS certificate chain, as PEM.")
+    private @Nullable Path certificate;
+
+    @Option(names = "--key", paramLabel = "FILE", description = "With --users: its private key, as PEM.")
+    private @Nullable Path key;
+
+    @Option(
+            names = "--id",
+            paramLabel = "N",
+            description =
+                    "0 to 255. Gateways that hold the same credential at the same time need different ones. Default: 0.")
+    private int id;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (id < 0 || id > GatewayOptions.MAX_ID || port < 0 || port > 0xffff) {
+            throw new CommandException("--id is from 0 to 255, and --port from 0 to 65535.");
+        }
+        var listen = new InetSocketAddress(InetAddress.getByName(host), port);
+        if (users == null && !listen.getAddress().isLoopbackAddress()) {
+            throw new CommandException("Anyone who reaches " + host
+                    + " could publish as this app. Away from loopback, give --users, --certificate and --key.");
+        }
+        if (advertised == null && listen.getAddress().isAnyLocalAddress()) {
+            throw new CommandException(
+                    "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
+        }
+        var gateway = new Gateway(new GatewayOptions(
+                listen, advertised == null ? host : advertised, entrance(), id, ClientOptions.DEFAULT));
+        Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+        System.out.println("ready: bootstrap.servers=" + gateway.address());
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private Entrance entrance() throws IOException {
+        if (users == null && certificate == null && key == null) {
+            return new Entrance.Open(ProfileOptions.read(profile));
+        }
+        if (users == null || certificate == null || key == null) {
+            throw new CommandException(
+                    "--users, --certificate and --key go together: passwords never travel without TLS.");
+        }
+        if (Files.size(users) == 0) {
+            throw new CommandException(users + " has no users. Add one with `tally gateway add-user`.");
+        }
+        return new Entrance.ByPassword(certificate, key, new Users(users));
+    }
+
+    @Command(
+            name = "add-user",
+            description = "Add a user, or replace one. The password is read from the terminal or stdin.")
+    void addUser(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file,
+            @Option(names = "--profile", paramLabel = "FILE", required = true, description = "The app that it acts as.")
+                    Path app)
+            throws IOException {
+        ClientProfile.read(app);
+        String password = System.console() != null && System.console().isTerminal()
+                ? new String(System.console().readPassword("Password for %s: ", name))
+                : new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        if (password == null || password.isEmpty()) {
+            throw new CommandException("No password was given, so nothing was changed.");
+        }
+        new Users(file).set(name, password, app);
+        System.out.println(name + " can log in now.");
+    }
+
+    @Command(
+            name = "remove-user",
+            description = "Remove a user. Connections that are open stay so until the gateway restarts.")
+    void removeUser(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--users", paramLabel = "FILE", required = true) Path file)
+            throws IOException {
+        if (!new Users(file).remove(name)) {
+            throw new CommandException(file + " has no user " + name + ".");
+        }
+        System.out.println(name + " can no longer log in.");
+    }
+}

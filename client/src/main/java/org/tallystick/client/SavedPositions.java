@@ -1,0 +1,78 @@
+package org.tallystick.client;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * Where a named reader of this app goes on, kept in the exchange. A Kafka consumer group of that name, through a gateway with
+ * the same credential, has the same ones. One process at a time should save them. Thread-safe.
+ */
+public final class SavedPositions implements AutoCloseable {
+    private final Register register;
+
+    /** What has been saved, or is about to be. Null until the first save, which must not lose the other partitions. */
+    private @Nullable CompletableFuture<Bookmarks> latest;
+
+    SavedPositions(Register register) {
+        this.register = register;
+    }
+
+    public CompletableFuture<Bookmarks> load() {
+        return register.read().thenApply(saved -> saved.map(Bookmarks::decode).orElse(Bookmarks.NONE));
+    }
+
+    /** Reads every partition of a topic from where it was saved, or else from {@code otherwise}. */
+    public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
+        return load().thenCompose(saved -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
+                .mapToObj(index -> new TopicPartition(topic.name(), index))
+                .map(partition -> {
+                    Bookmark bookmark = saved.byPartition().get(partition);
+                    return subscriber.seek(partition, bookmark == null ? otherwise : bookmark.startIn(partition));
+                })
+                .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    /** Completes once they are certified. Other partitions keep theirs. */
+    public CompletableFuture<Void> save(Collection<Position> positions) {
+        var bookmarks = new HashMap<TopicPartition, Bookmark>();
+        positions.forEach(at -> bookmarks.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
+        return save(bookmarks);
+    }
+
+    public CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks) {
+        Map<TopicPartition, Bookmark> newer = Map.copyOf(bookmarks);
+        var next = new CompletableFuture<Bookmarks>();
+        CompletableFuture<Bookmarks> before;
+        synchronized (this) {
+            before = latest;
+            latest = next;
+        }
+        return (before == null ? load() : before.exceptionallyCompose(error -> load()))
+                .thenCompose(known -> {
+                    Bookmarks all = known.with(newer);
+                    CompletableFuture<Void> written = register.write(all.encode());
+                    next.complete(all);
+                    return written;
+                })
+                .whenComplete((done, error) -> {
+                    if (error != null) {
+                        next.completeExceptionally(error);
+                    }
+                });
+    }
+
+    @Override
+    public void close() {
+        register.close();
+    }
+}

@@ -1,0 +1,166 @@
+package org.tallystick.gateway.admin;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.tallystick.client.model.Content;
+import org.tallystick.gateway.fetch.Receipts;
+import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.Failures;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Retention;
+
+/** Creates and describes topics, under the exchange's own rules. */
+public final class TopicAdmin {
+    private static final String DELETE = TopicConfig.CLEANUP_POLICY_DELETE;
+    private static final byte SET_FOR_TOPIC = DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id();
+
+    private TopicAdmin() {}
+
+    public static ApiException needsAProposal() {
+        return new PolicyViolationException(
+                "No app can delete or change a topic by itself. Ask your member to propose it with `tally proposal`; a quorum of members must approve whatever could destroy or expose data.");
+    }
+
+    public static CompletableFuture<CreateTopicsResponseData> create(App app, CreateTopicsRequest request) {
+        return Futures.forEach(
+                        request.data().topics(),
+                        asked -> Futures.attempt(() -> create(
+                                        app, commandOf(asked), request.data().validateOnly()))
+                                .exceptionally(error -> {
+                                    ApiException cause = Failures.asKafkas(error);
+                                    return new CreatableTopicResult()
+                                            .setErrorCode(Failures.codeOf(cause))
+                                            .setErrorMessage(cause.getMessage());
+                                })
+                                .thenApply(result -> result.setName(asked.name())))
+                .thenApply(results ->
+                        new CreateTopicsResponseData().setTopics(new CreatableTopicResultCollection(results)));
+    }
+
+    private static CompletableFuture<CreatableTopicResult> create(App app, CreateTopic command, boolean isDryRun) {
+        var result = new CreatableTopicResult()
+                .setNumPartitions(command.partitionCount())
+                .setReplicationFactor((short) app.client().roster().members().size())
+                .setErrorMessage(null);
+        CompletableFuture<Boolean> existed = isDryRun
+                ? app.client().topic(command.name()).handle((found, _) -> found != null)
+                : app.client().createTopic(command).thenApply(creation -> {
+                    result.setTopicId(Cluster.idOf(creation.topic(), false));
+                    return creation.alreadyExisted();
+                });
+        return existed.thenApply(isTaken -> {
+            if (isTaken) {
+                throw new TopicExistsException("Topic '" + command.name() + "' already exists.");
+            }
+            return result;
+        });
+    }
+
+    /** Every member holds every partition, so the replication factor is not looked at. */
+    private static CreateTopic commandOf(CreatableTopic asked) {
+        if (!asked.assignments().isEmpty()) {
+            throw new InvalidReplicaAssignmentException(
+                    "Every member holds every partition, so replicas cannot be assigned.");
+        }
+        String policy = setting(asked, TopicConfig.CLEANUP_POLICY_CONFIG).orElse(DELETE);
+        if (!policy.equals(DELETE)) {
+            throw new InvalidConfigurationException(
+                    "Tallystick has no compaction, because nothing may be taken out of the middle of a certified log. Use cleanup.policy=delete.");
+        }
+        if (Receipts.isReceiptsTopic(asked.name())) {
+            throw new InvalidTopicException("The gateway keeps names that begin so for receipts.");
+        }
+        var retention = new Retention(
+                limit(asked, TopicConfig.RETENTION_MS_CONFIG, Retention.DEFAULT.millis()),
+                limit(asked, TopicConfig.RETENTION_BYTES_CONFIG, Retention.DEFAULT.bytes()));
+        return new CreateTopic(
+                asked.name(),
+                asked.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS ? 1 : asked.numPartitions(),
+                retention);
+    }
+
+    private static Optional<String> setting(CreatableTopic asked, String name) {
+        return Optional.ofNullable(asked.configs().find(name)).map(CreatableTopicConfig::value);
+    }
+
+    private static long limit(CreatableTopic asked, String name, long otherwise) {
+        try {
+            long value = setting(asked, name).map(Long::parseLong).orElse(otherwise);
+            return value < 0 ? Retention.UNLIMITED : Math.min(value, Retention.UNLIMITED);
+        } catch (NumberFormatException e) {
+            throw new InvalidConfigurationException(name + " must be a whole number.", e);
+        }
+    }
+
+    public static CompletableFuture<DescribeConfigsResponseData> settings(App app, DescribeConfigsRequest request) {
+        return Futures.forEach(
+                        request.data().resources(),
+                        asked -> settings(app, asked)
+                                .exceptionally(
+                                        error -> new DescribeConfigsResult().setErrorCode(Failures.codeOf(error)))
+                                .thenApply(result -> result.setResourceType(asked.resourceType())
+                                        .setResourceName(asked.resourceName())))
+                .thenApply(new DescribeConfigsResponseData()::setResults);
+    }
+
+    private static CompletableFuture<DescribeConfigsResult> settings(App app, DescribeConfigsResource asked) {
+        if (asked.resourceType() != ConfigResource.Type.TOPIC.id()) {
+            return CompletableFuture.completedFuture(new DescribeConfigsResult());
+        }
+        return app.topic(asked.resourceName())
+                .thenApply(topic -> new DescribeConfigsResult()
+                        .setConfigs(Stream.of(
+                                        shown(TopicConfig.CLEANUP_POLICY_CONFIG, DELETE),
+                                        shown(
+                                                TopicConfig.RETENTION_MS_CONFIG,
+                                                limitText(topic.retention().millis())),
+                                        shown(
+                                                TopicConfig.RETENTION_BYTES_CONFIG,
+                                                limitText(topic.retention().bytes())),
+                                        shown(
+                                                TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                                                Integer.toString(Content.MAX_VALUE_BYTES)),
+                                        shown(
+                                                TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
+                                                TimestampType.CREATE_TIME.name))
+                                .filter(setting -> asked.configurationKeys() == null
+                                        || asked.configurationKeys().isEmpty()
+                                        || asked.configurationKeys().contains(setting.name()))
+                                .toList()));
+    }
+
+    private static String limitText(long limit) {
+        return Long.toString(limit == Retention.UNLIMITED ? -1 : limit);
+    }
+
+    private static DescribeConfigsResourceResult shown(String name, String value) {
+        return new DescribeConfigsResourceResult()
+                .setName(name)
+                .setValue(value)
+                .setReadOnly(true)
+                .setConfigSource(SET_FOR_TOPIC);
+    }
+}

@@ -1,0 +1,2 @@
+/** What Kafka clients ask about topics and the cluster. */
+package org.tallystick.gateway.admin;

@@ -1,0 +1,216 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.App;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.log.Limits;
+
+/** One connection's subscriber, and what it has read ahead. Apart from the handler, the connection's thread does all. */
+final class Tails implements MessageHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(Tails.class);
+    private static final long FULL_BYTES = 16L * Limits.MIB;
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
+    private static final long SECOND_LOOK_MILLIS = 1000;
+
+    private final App app;
+    private final ScheduledExecutorService thread;
+    private final Runnable onNews;
+    private final Map<TopicPartition, Tail> tails = new HashMap<>();
+
+    /** Messages and gaps from the client's thread, in order. */
+    private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean isDrainDue = new AtomicBoolean();
+    private @Nullable Subscriber subscriber;
+    private long bytes;
+    private boolean isPaused;
+
+    Tails(App app, ScheduledExecutorService thread, Runnable onNews) {
+        this.app = app;
+        this.thread = thread;
+        this.onNews = onNews;
+    }
+
+    /** The tail that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
+    Tail at(TopicPartition partition, long offset) {
+        Tail tail = tails.get(partition);
+        long before = tail == null ? 0 : tail.bytes();
+        if (tail == null || !tail.skipTo(offset)) {
+            tail = new Tail(offset);
+            tails.put(partition, tail);
+            start(partition, tail);
+        }
+        bytes += tail.bytes() - before;
+        tail.askedAtNanos = System.nanoTime();
+        return tail;
+    }
+
+    private void start(TopicPartition partition, Tail tail) {
+        long offset = tail.nextOffset();
+        app.partition(partition.topic(), partition.partition(), Right.READ)
+                .thenComposeAsync(
+                        _ -> {
+                            if (offset >>> 61 != 0) {
+                                throw new OffsetOutOfRangeException(offset + " is not an offset.");
+                            }
+                            if (tail.equals(tails.get(partition))) {
+                                subscriber().seek(partition, Start.offset(offset));
+                            }
+                            return spanReaching(partition, offset);
+                        },
+                        thread)
+                .whenCompleteAsync(
+                        (span, error) -> {
+                            tail.span = span;
+                            tail.error = error != null ? error : tail.error;
+                            onNews.run();
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, long offset) {
+        return app.client().span(partition).thenCompose(span -> {
+            if (offset < span.start().nextOffset()) {
+                throw new OffsetOutOfRangeException("Offset " + offset + " of " + partition + " has expired.");
+            }
+            return offset <= span.end().nextOffset()
+                    ? CompletableFuture.completedFuture(span)
+                    : CompletableFuture.supplyAsync(
+                                    () -> partition,
+                                    CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
+                            .thenCompose(app.client()::span)
+                            .thenApply(again -> requireReached(again, offset));
+        });
+    }
+
+    private static LogSpan requireReached(LogSpan span, long offset) {
+        if (offset > span.end().nextOffset()) {
+            throw span.possiblyStale()
+                    ? new ReplicaNotAvailableException(
+                            "Too few members answer to tell whether the log has that offset.")
+                    : new OffsetOutOfRangeException("The log has not reached offset " + offset + ".");
+        }
+        return span;
+    }
+
+    private Subscriber subscriber() {
+        if (subscriber == null) {
+            subscriber = app.client().newSubscriber(this);
+        }
+        return subscriber;
+    }
+
+    /**
+     * Lets go of partitions that the consumer has left, and reads on if there is room.
+     *
+     * @param isStarving whether those that it asked for just now have nothing
+     */
+    void tidy(long askedAtNanos, boolean isStarving) {
+        long keptSince = isStarving && bytes >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
+        tails.entrySet().stream()
+                .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::drop);
+        setFlow();
+    }
+
+    void drop(TopicPartition partition) {
+        Tail tail = tails.remove(partition);
+        if (tail != null && subscriber != null) {
+            bytes -= tail.bytes();
+            subscriber.unsubscribe(partition);
+        }
+    }
+
+    private void setFlow() {
+        if (subscriber != null && isPaused != bytes >= FULL_BYTES) {
+            isPaused = !isPaused;
+            if (isPaused) {
+                subscriber.pauseAll();
+            } else {
+                subscriber.resumeAll();
+            }
+        }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        pass(message);
+    }
+
+    @Override
+    public void onGap(Gap gap) {
+        pass(gap);
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        pass(error);
+    }
+
+    private void pass(Object news) {
+        arrived.add(news);
+        if (!isDrainDue.get() && isDrainDue.compareAndSet(false, true)) {
+            thread.execute(this::drain);
+        }
+    }
+
+    private void drain() {
+        isDrainDue.set(false);
+        for (Object news; (news = arrived.poll()) != null; setFlow()) {
+            if (news instanceof Message message) {
+                take(message);
+            } else if (news instanceof Gap gap) {
+                Tail tail = tails.get(gap.topicPartition());
+                if (tail != null && tail.nextOffset() < gap.toOffset()) {
+                    tail.error = new ClientException(gap);
+                }
+            } else {
+                // It does not say which partition has stopped. Starting each again finds that one's own error.
+                LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
+                tails.values()
+                        .forEach(tail -> tail.error = new ReplicaNotAvailableException("Reading was interrupted."));
+            }
+        }
+        onNews.run();
+    }
+
+    private void take(Message message) {
+        Tail tail = tails.get(message.topicPartition());
+        if (tail != null) {
+            bytes -= tail.bytes();
+            tail.offer(message);
+            bytes += tail.bytes();
+        }
+    }
+
+    void close() {
+        tails.clear();
+        if (subscriber != null) {
+            subscriber.close();
+        }
+    }
+}

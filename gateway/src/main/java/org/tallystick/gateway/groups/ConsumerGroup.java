@@ -1,0 +1,267 @@
+package org.tallystick.gateway.groups;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's classic rebalancing: all join, the first of them assigns the partitions, and all are told. It has no thread or
+ * clock. Nothing here is stored, because consumers that a restarted gateway does not know simply join again.
+ */
+final class ConsumerGroup {
+    private static final int MAX_CONSUMERS = 1000;
+    private static final int MAX_TIMEOUT_MILLIS = 30 * 60 * 1000;
+
+    /** Lets consumers that start together make one rebalance. */
+    private static final long GATHER_MILLIS = 300;
+
+    enum State {
+        EMPTY("Empty"),
+        JOINING("PreparingRebalance"),
+        SYNCING("CompletingRebalance"),
+        STABLE("Stable");
+
+        final String inKafka;
+
+        State(String inKafka) {
+            this.inKafka = inKafka;
+        }
+    }
+
+    private final LinkedHashMap<String, Consumer> consumers = new LinkedHashMap<>();
+    private State state = State.EMPTY;
+    private int generation;
+    private String protocol = "";
+    private long notBeforeMillis;
+    private long stateSinceMillis;
+
+    State state() {
+        return state;
+    }
+
+    String protocolType() {
+        return consumers.isEmpty() ? "consumer" : leader().terms.protocolType();
+    }
+
+    private Consumer leader() {
+        return consumers.firstEntry().getValue();
+    }
+
+    CompletableFuture<JoinGroupResponseData> join(
+            JoinGroupRequestData request, String clientId, String clientHost, long nowMillis) {
+        Errors objection = objectionTo(request);
+        if (objection != Errors.NONE) {
+            return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
+        }
+        Consumer consumer = consumers.get(request.memberId());
+        if (consumer == null) {
+            holderOf(request.groupInstanceId())
+                    .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
+            consumer = new Consumer(
+                    clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(),
+                    clientId,
+                    clientHost,
+                    request);
+            consumers.put(consumer.id, consumer);
+        }
+        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        consumer.terms = request;
+        var answer = new CompletableFuture<JoinGroupResponseData>();
+        consumer.joining = answer;
+        rebalance(nowMillis);
+        onTime(nowMillis);
+        return answer;
+    }
+
+    private Errors objectionTo(JoinGroupRequestData request) {
+        if (request.sessionTimeoutMs() < 1 || request.sessionTimeoutMs() > MAX_TIMEOUT_MILLIS) {
+            return Errors.INVALID_SESSION_TIMEOUT;
+        }
+        if (!request.memberId().isEmpty() && !consumers.containsKey(request.memberId())) {
+            return unknown(request.groupInstanceId());
+        }
+        if (request.memberId().isEmpty() && consumers.size() >= MAX_CONSUMERS) {
+            return Errors.GROUP_MAX_SIZE_REACHED;
+        }
+        List<Consumer> others = consumers.values().stream()
+                .filter(other -> !other.id.equals(request.memberId()))
+                .toList();
+        boolean agrees =
+                others.stream().allMatch(other -> other.terms.protocolType().equals(request.protocolType()))
+                        && commonProtocol(request, others).isPresent();
+        return agrees ? Errors.NONE : Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
+
+    private static Optional<String> commonProtocol(JoinGroupRequestData preferences, Collection<Consumer> all) {
+        return preferences.protocols().stream()
+                .map(JoinGroupRequestProtocol::name)
+                .filter(name -> all.stream().allMatch(consumer -> consumer.speaks(name)))
+                .findFirst();
+    }
+
+    private Optional<Consumer> holderOf(@Nullable String instanceId) {
+        return consumers.values().stream()
+                .filter(consumer -> instanceId != null && instanceId.equals(consumer.terms.groupInstanceId()))
+                .findFirst();
+    }
+
+    private Errors unknown(@Nullable String instanceId) {
+        return holderOf(instanceId).isPresent() ? Errors.FENCED_INSTANCE_ID : Errors.UNKNOWN_MEMBER_ID;
+    }
+
+    private void rebalance(long nowMillis) {
+        if (consumers.isEmpty()) {
+            state = State.EMPTY;
+        } else if (state != State.JOINING) {
+            notBeforeMillis = nowMillis + (state == State.EMPTY ? GATHER_MILLIS : 0);
+            stateSinceMillis = nowMillis;
+            state = State.JOINING;
+            var again = new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+            consumers.values().forEach(consumer -> consumer.answerSync(again, nowMillis));
+        }
+    }
+
+    private void remove(Consumer consumer, Errors why, long nowMillis) {
+        consumers.remove(consumer.id);
+        consumer.turnAway(why, nowMillis);
+        rebalance(nowMillis);
+    }
+
+    /** Drops consumers that are silent or hold up a rebalance, and ends the joining once all have. */
+    void onTime(long nowMillis) {
+        for (Consumer consumer : List.copyOf(consumers.values())) {
+            boolean isAwaited = state == State.JOINING
+                    ? consumer.joining == null
+                    : state == State.SYNCING && consumer.syncing == null;
+            if (consumer.isSilent(nowMillis)
+                    || (isAwaited && nowMillis - stateSinceMillis > consumer.rebalanceTimeoutMillis())) {
+                remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+            }
+        }
+        if (state == State.JOINING
+                && nowMillis >= notBeforeMillis
+                && consumers.values().stream().allMatch(consumer -> consumer.joining != null)) {
+            beginGeneration(nowMillis);
+        }
+    }
+
+    private void beginGeneration(long nowMillis) {
+        generation++;
+        state = State.SYNCING;
+        stateSinceMillis = nowMillis;
+        Consumer leader = leader();
+        protocol = commonProtocol(leader.terms, consumers.values()).orElseThrow();
+        List<JoinGroupResponseMember> all = consumers.values().stream()
+                .map(consumer -> new JoinGroupResponseMember()
+                        .setMemberId(consumer.id)
+                        .setGroupInstanceId(consumer.terms.groupInstanceId())
+                        .setMetadata(consumer.subscription(protocol)))
+                .toList();
+        for (Consumer consumer : consumers.values()) {
+            consumer.assignment = new byte[0];
+            consumer.answerJoin(
+                    new JoinGroupResponseData()
+                            .setGenerationId(generation)
+                            .setProtocolType(protocolType())
+                            .setProtocolName(protocol)
+                            .setLeader(leader.id)
+                            .setMembers(consumer.equals(leader) ? all : List.of()),
+                    nowMillis);
+        }
+    }
+
+    CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request, long nowMillis) {
+        Errors objection = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId(), nowMillis);
+        Consumer consumer = consumers.get(request.memberId());
+        if (consumer == null || objection != Errors.NONE) {
+            return CompletableFuture.completedFuture(new SyncGroupResponseData().setErrorCode(objection.code()));
+        }
+        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        var answer = new CompletableFuture<SyncGroupResponseData>();
+        consumer.syncing = answer;
+        if (state == State.SYNCING && consumer.equals(leader())) {
+            state = State.STABLE;
+            for (SyncGroupRequestAssignment share : request.assignments()) {
+                Optional.ofNullable(consumers.get(share.memberId()))
+                        .ifPresent(owner -> owner.assignment = share.assignment());
+            }
+        }
+        if (state == State.STABLE) {
+            consumers
+                    .values()
+                    .forEach(each -> each.answerSync(
+                            new SyncGroupResponseData()
+                                    .setProtocolType(protocolType())
+                                    .setProtocolName(protocol)
+                                    .setAssignment(each.assignment),
+                            nowMillis));
+        }
+        return answer;
+    }
+
+    Errors heartbeat(String id, @Nullable String instanceId, int claimedGeneration, long nowMillis) {
+        Consumer consumer = consumers.get(id);
+        if (consumer == null) {
+            return unknown(instanceId);
+        }
+        if (claimedGeneration != generation) {
+            return Errors.ILLEGAL_GENERATION;
+        }
+        consumer.heardAtMillis = nowMillis;
+        return state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
+    }
+
+    /** A consumer commits what it has read before it joins again, so a rebalance shuts it out only from the next generation on. */
+    Errors objectionToCommit(OffsetCommitRequestData request, long nowMillis) {
+        if (request.generationIdOrMemberEpoch() < 0 && state == State.EMPTY) {
+            return Errors.NONE;
+        }
+        Errors objection = heartbeat(
+                request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch(), nowMillis);
+        if (objection == Errors.NONE || objection == Errors.REBALANCE_IN_PROGRESS) {
+            return state == State.SYNCING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
+        }
+        return objection;
+    }
+
+    Errors leave(String id, @Nullable String instanceId, long nowMillis) {
+        Consumer consumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
+        if (consumer == null) {
+            return unknown(instanceId);
+        }
+        remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+        onTime(nowMillis);
+        return Errors.NONE;
+    }
+
+    DescribedGroup describe() {
+        return new DescribedGroup()
+                .setGroupState(state.inKafka)
+                .setProtocolType(protocolType())
+                .setProtocolData(state == State.STABLE ? protocol : "")
+                .setMembers(consumers.values().stream()
+                        .map(consumer -> new DescribedGroupMember()
+                                .setMemberId(consumer.id)
+                                .setGroupInstanceId(consumer.terms.groupInstanceId())
+                                .setClientId(consumer.clientId)
+                                .setClientHost(consumer.clientHost)
+                                .setMemberMetadata(consumer.subscription(protocol))
+                                .setMemberAssignment(consumer.assignment))
+                        .toList());
+    }
+}

@@ -1,0 +1,169 @@
+package org.tallystick.gateway.groups;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.Futures;
+
+/** One app's consumer groups. Any thread may call it, and its own does the work. */
+public final class Coordinator {
+    private static final int MAX_GROUPS = 2000;
+    private static final int MAX_NAME_LENGTH = 255;
+    private static final long TICK_MILLIS = 100;
+
+    private final ScheduledExecutorService thread;
+    private final Map<String, ConsumerGroup> groups = new HashMap<>();
+    private final Commits commits;
+
+    public Coordinator(App app, ScheduledExecutorService thread) {
+        this.thread = thread;
+        this.commits = new Commits(app, thread);
+        thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static long now() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void tick() {
+        groups.values().forEach(group -> group.onTime(now()));
+        groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
+        commits.closeIdle();
+    }
+
+    /** Takes any of the requests about groups. */
+    public CompletableFuture<ApiMessage> answer(RequestHeader header, AbstractRequest request, String clientHost) {
+        return CompletableFuture.supplyAsync(
+                        () -> route(Objects.requireNonNullElse(header.clientId(), ""), request, clientHost), thread)
+                .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
+    }
+
+    private CompletableFuture<? extends ApiMessage> route(String clientId, AbstractRequest request, String clientHost) {
+        return switch (request.data()) {
+            case JoinGroupRequestData join -> group(join.groupId()).join(join, clientId, clientHost, now());
+            case SyncGroupRequestData sync -> group(sync.groupId()).sync(sync, now());
+            case HeartbeatRequestData beat ->
+                CompletableFuture.completedFuture(new HeartbeatResponseData()
+                        .setErrorCode(group(beat.groupId())
+                                .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
+                                .code()));
+            case LeaveGroupRequestData _ -> CompletableFuture.completedFuture(leave((LeaveGroupRequest) request));
+            case OffsetCommitRequestData commit -> commit(commit);
+            case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
+            case DescribeGroupsRequestData names ->
+                Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
+            case ListGroupsRequestData filter -> list(filter);
+            default -> throw new IllegalArgumentException(request.apiKey() + " is not about groups");
+        };
+    }
+
+    private ConsumerGroup group(String name) {
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+            throw new InvalidGroupIdException("A group's name has 1 to 255 characters.");
+        }
+        if (groups.size() >= MAX_GROUPS && !groups.containsKey(name)) {
+            throw new CoordinatorLoadInProgressException("This app has too many active groups.");
+        }
+        return groups.computeIfAbsent(name, _ -> new ConsumerGroup());
+    }
+
+    private ApiMessage leave(LeaveGroupRequest request) {
+        ConsumerGroup group = group(request.data().groupId());
+        List<MemberResponse> outcomes = request.members().stream()
+                .map(leaver -> new MemberResponse()
+                        .setMemberId(leaver.memberId())
+                        .setGroupInstanceId(leaver.groupInstanceId())
+                        .setErrorCode(group.leave(leaver.memberId(), leaver.groupInstanceId(), now())
+                                .code()))
+                .toList();
+        return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request) {
+        Errors objection = group(request.groupId()).objectionToCommit(request, now());
+        if (objection != Errors.NONE) {
+            throw objection.exception();
+        }
+        return commits.commit(request.groupId(), OffsetMessages.bookmarksIn(request))
+                .thenApply(_ -> OffsetCommitRequest.getErrorResponse(request, Errors.NONE));
+    }
+
+    private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {
+        return Futures.forEach(
+                        request.groups(),
+                        asked ->
+                                commits.read(asked.groupId()).thenApply(saved -> OffsetMessages.answerTo(asked, saved)))
+                .thenApply(answers -> new OffsetFetchResponse.Builder(answers)
+                        .build(request.version())
+                        .data());
+    }
+
+    private CompletableFuture<DescribedGroup> describe(String name) {
+        DescribedGroup described = group(name).describe().setGroupId(name);
+        return !described.members().isEmpty()
+                ? CompletableFuture.completedFuture(described)
+                : commits.read(name)
+                        .thenApply(
+                                saved -> saved.byPartition().isEmpty() ? described.setGroupState("Dead") : described);
+    }
+
+    private CompletableFuture<ListGroupsResponseData> list(ListGroupsRequestData filter) {
+        return commits.names()
+                .thenApplyAsync(
+                        saved -> {
+                            var all = new TreeMap<>(groups);
+                            all.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
+                            saved.forEach(name -> all.putIfAbsent(name, new ConsumerGroup()));
+                            return new ListGroupsResponseData()
+                                    .setGroups(all.entrySet().stream()
+                                            .map(entry -> new ListedGroup()
+                                                    .setGroupId(entry.getKey())
+                                                    .setProtocolType(
+                                                            entry.getValue().protocolType())
+                                                    .setGroupState(
+                                                            entry.getValue().state().inKafka)
+                                                    .setGroupType("Classic"))
+                                            .filter(listed -> passes(filter.statesFilter(), listed.groupState())
+                                                    && passes(filter.typesFilter(), listed.groupType()))
+                                            .toList());
+                        },
+                        thread);
+    }
+
+    private static boolean passes(List<String> filter, String value) {
+        return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+    }
+}

@@ -1,0 +1,81 @@
+package org.tallystick.gateway.groups;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.roster.Names;
+
+/** Translates between Kafka's committed offsets and bookmarks. */
+final class OffsetMessages {
+    private OffsetMessages() {}
+
+    static Map<TopicPartition, Bookmark> bookmarksIn(OffsetCommitRequestData request) {
+        var bookmarks = new HashMap<TopicPartition, Bookmark>();
+        for (OffsetCommitRequestTopic topic : request.topics()) {
+            for (OffsetCommitRequestPartition commit : topic.partitions()) {
+                String note = Objects.requireNonNullElse(commit.committedMetadata(), "");
+                if (note.getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
+                    throw new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB.");
+                }
+                if (commit.partitionIndex() < 0 || commit.committedOffset() >>> 61 != 0) {
+                    throw new InvalidRequestException("Partitions and offsets count from 0.");
+                }
+                Names.require(topic.name());
+                bookmarks.put(
+                        new TopicPartition(topic.name(), commit.partitionIndex()),
+                        new Bookmark(commit.committedOffset(), null, note));
+            }
+        }
+        return bookmarks;
+    }
+
+    static OffsetFetchResponseGroup answerTo(OffsetFetchRequestGroup asked, Bookmarks saved) {
+        var wanted = new LinkedHashMap<String, List<Integer>>();
+        if (asked.topics() == null) {
+            saved.byPartition()
+                    .keySet()
+                    .forEach(known -> wanted.computeIfAbsent(known.topic(), _ -> new ArrayList<>())
+                            .add(known.partition()));
+        } else {
+            asked.topics()
+                    .forEach(topic -> wanted.computeIfAbsent(topic.name(), _ -> new ArrayList<>())
+                            .addAll(topic.partitionIndexes()));
+        }
+        var answer = new OffsetFetchResponseGroup().setGroupId(asked.groupId());
+        wanted.forEach((topic, indexes) -> answer.topics()
+                .add(new OffsetFetchResponseTopics()
+                        .setName(topic)
+                        .setPartitions(indexes.stream()
+                                .map(index -> offsetOf(
+                                                index < 0
+                                                        ? null
+                                                        : saved.byPartition().get(new TopicPartition(topic, index)))
+                                        .setPartitionIndex(index))
+                                .toList())));
+        return answer;
+    }
+
+    private static OffsetFetchResponsePartitions offsetOf(@Nullable Bookmark bookmark) {
+        return new OffsetFetchResponsePartitions()
+                .setCommittedOffset(bookmark == null ? OffsetFetchResponse.INVALID_OFFSET : bookmark.nextOffset())
+                .setMetadata(bookmark == null ? "" : bookmark.note());
+    }
+}

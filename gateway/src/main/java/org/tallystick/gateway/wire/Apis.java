@@ -1,0 +1,61 @@
+package org.tallystick.gateway.wire;
+
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** The requests that the gateway takes. A client that needs another learns so from ApiVersions, and fails at once. */
+public final class Apis {
+    /** The newest version of each. Later ones name topics by ID, or belong to protocols that the gateway does not speak. */
+    private static final Map<ApiKeys, Integer> NEWEST = new EnumMap<>(Map.ofEntries(
+            Map.entry(ApiKeys.PRODUCE, 12),
+            Map.entry(ApiKeys.FETCH, 12),
+            Map.entry(ApiKeys.LIST_OFFSETS, 8),
+            Map.entry(ApiKeys.METADATA, 12),
+            Map.entry(ApiKeys.OFFSET_COMMIT, 8),
+            Map.entry(ApiKeys.OFFSET_FETCH, 8),
+            Map.entry(ApiKeys.FIND_COORDINATOR, 4),
+            Map.entry(ApiKeys.JOIN_GROUP, 9),
+            Map.entry(ApiKeys.HEARTBEAT, 4),
+            Map.entry(ApiKeys.LEAVE_GROUP, 5),
+            Map.entry(ApiKeys.SYNC_GROUP, 5),
+            Map.entry(ApiKeys.DESCRIBE_GROUPS, 5),
+            Map.entry(ApiKeys.LIST_GROUPS, 5),
+            Map.entry(ApiKeys.SASL_HANDSHAKE, 1),
+            Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
+            Map.entry(ApiKeys.API_VERSIONS, 4),
+            Map.entry(ApiKeys.CREATE_TOPICS, 7),
+            Map.entry(ApiKeys.INIT_PRODUCER_ID, 4),
+            Map.entry(ApiKeys.DESCRIBE_CONFIGS, 4),
+            Map.entry(ApiKeys.DESCRIBE_CLUSTER, 1),
+            // Taken only to say why they are refused, and who can grant them.
+            Map.entry(ApiKeys.DELETE_TOPICS, 5),
+            Map.entry(ApiKeys.DELETE_RECORDS, 2),
+            Map.entry(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 1),
+            Map.entry(ApiKeys.CREATE_PARTITIONS, 3)));
+
+    private Apis() {}
+
+    public static Set<ApiKeys> all() {
+        return Collections.unmodifiableSet(NEWEST.keySet());
+    }
+
+    public static boolean takes(ApiKeys api, int version) {
+        return version >= api.oldestVersion() && version <= NEWEST.getOrDefault(api, -1);
+    }
+
+    static ApiVersionsResponseData versions() {
+        var answer = new ApiVersionsResponseData();
+        // Older librdkafka compresses only if Produce starts at 0, so Kafka's own brokers claim that too.
+        NEWEST.forEach((api, newest) -> answer.apiKeys()
+                .add(new ApiVersion()
+                        .setApiKey(api.id)
+                        .setMinVersion(api == ApiKeys.PRODUCE ? 0 : api.oldestVersion())
+                        .setMaxVersion(newest.shortValue())));
+        return answer;
+    }
+}

@@ -1,0 +1,2 @@
+/** Sockets, frames, logging in, and Kafka's errors. */
+package org.tallystick.gateway.wire;
