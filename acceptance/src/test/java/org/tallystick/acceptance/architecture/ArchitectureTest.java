@@ -46,7 +46,7 @@ class ArchitectureTest {
             Map.entry("serving", List.of("ledger", "consensus")),
             Map.entry("node", List.of("ledger", "transport", "consensus", "storage", "serving")),
             Map.entry("gateway", List.of("ledger", "transport", "client")),
-Map.entry("cli", List.of("ledger", "transport", "client", "node", "gateway")),
+            Map.entry("cli", List.of("ledger", "transport", "client", "node", "gateway")),
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
             Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client")),

@@ -14,25 +14,34 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** One run of a command, normally {@code ./tally}, as a user would start it. Closing it kills it. */
-final class TallyProcess implements AutoCloseable {
-    static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+public final class TallyProcess implements AutoCloseable {
+    public static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
     private static final Duration PATIENCE = Duration.ofMinutes(4);
 
-    record Result(int exitCode, String out, String err) {
-        Result succeeded() {
+    public record Result(int exitCode, byte[] outBytes, String err) {
+        public String out() {
+            return new String(outBytes, StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public String toString() {
+            return "exit code " + exitCode + ", after: " + out() + err;
+        }
+
+        public Result succeeded() {
             assertThat(exitCode).as("%s", this).isZero();
             return this;
         }
 
         /** A failure must be explained in words, and never by a stack trace. */
-        Result failedSaying(String... phrases) {
+        public Result failedSaying(String... phrases) {
             assertThat(exitCode).as("%s", this).isNotZero();
-            assertThat(out + err).contains(phrases).doesNotContain("\tat ", "Exception");
+            assertThat(out() + err).contains(phrases).doesNotContain("\tat ", "Exception");
             return this;
         }
 
-        List<String> lines() {
-            return out.lines().toList();
+        public List<String> lines() {
+            return out().lines().toList();
         }
     }
 
@@ -53,13 +62,13 @@ final class TallyProcess implements AutoCloseable {
     }
 
     /** Starts {@code ./tally} in the folder, with arguments that are parted by spaces. */
-    static TallyProcess tally(Path folder, Map<String, String> environment, String arguments) {
+    public static TallyProcess tally(Path folder, Map<String, String> environment, String arguments) {
         var command = new ArrayList<>(List.of(ROOT.resolve("tally").toString()));
         command.addAll(List.of(arguments.split(" ")));
         return start(folder, environment, command);
     }
 
-    static TallyProcess start(Path folder, Map<String, String> environment, List<String> command) {
+    public static TallyProcess start(Path folder, Map<String, String> environment, List<String> command) {
         try {
             return new TallyProcess(folder, environment, command);
         } catch (IOException e) {
@@ -68,7 +77,7 @@ final class TallyProcess implements AutoCloseable {
     }
 
     /** Writes to its stdin, and leaves that open. */
-    TallyProcess type(String input) {
+    public TallyProcess type(String input) {
         try {
             process.getOutputStream().write(input.getBytes(StandardCharsets.UTF_8));
             process.getOutputStream().flush();
@@ -89,7 +98,7 @@ final class TallyProcess implements AutoCloseable {
         return finish();
     }
 
-    TallyProcess awaitOutput(String text) {
+    public TallyProcess awaitOutput(String text) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             boolean wasAlive = process.isAlive();
@@ -107,7 +116,7 @@ final class TallyProcess implements AutoCloseable {
     }
 
     /** Ends its input, and waits for it to exit. */
-    Result finish() {
+    public Result finish() {
         try {
             process.getOutputStream().close();
         } catch (IOException e) {
@@ -116,7 +125,7 @@ final class TallyProcess implements AutoCloseable {
         return awaitExit();
     }
 
-    Result awaitExit() {
+    public Result awaitExit() {
         process.onExit()
                 .completeOnTimeout(process, PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .join();
@@ -125,11 +134,11 @@ final class TallyProcess implements AutoCloseable {
         assertThat(isStuck)
                 .as("still running after: %s%s", read(out), read(err))
                 .isFalse();
-        return new Result(process.exitValue(), read(out), read(err));
+        return new Result(process.exitValue(), bytesOf(out), read(err));
     }
 
     /** SIGTERM. */
-    Result stop() {
+    public Result stop() {
         process.toHandle().destroy();
         return awaitExit();
     }
@@ -142,7 +151,7 @@ final class TallyProcess implements AutoCloseable {
                 .toList();
     }
 
-    String errorOutput() {
+    public String errorOutput() {
         return read(err);
     }
 
@@ -152,8 +161,12 @@ final class TallyProcess implements AutoCloseable {
     }
 
     private static String read(Path file) {
+        return new String(bytesOf(file), StandardCharsets.UTF_8);
+    }
+
+    private static byte[] bytesOf(Path file) {
         try {
-            return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+            return Files.readAllBytes(file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,264 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Retention;
+
+/** What the gateway itself must get right: retries, refusals, logging in, and hostile input. */
+@SuppressWarnings("NullAway.Init")
+class GatewayTest {
+    @TempDir
+    static Path folder;
+
+    private static Rig rig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        rig = new Rig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    private static String produce(String topic, long producer, int epoch, int sequence, String... values)
+            throws IOException {
+        try (var wire = new Wire(rig.port)) {
+            return wire.produce(topic, Wire.records(Compression.NONE, producer, epoch, sequence, values));
+        }
+    }
+
+    @Test
+    void aBatchThatIsSentAgainToANewProcessGetsItsFirstOffset() throws IOException {
+        String topic = rig.topic(1);
+        assertThat(produce(topic, 7, 0, 0, "a", "b")).isEqualTo("0");
+        assertThat(produce(topic, 8, 0, 0, "a", "b")).isEqualTo("2");
+        assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
+        assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
+
+        rig.killAndRestartGateway();
+
+        assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
+        assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
+        assertThat(produce(topic, 8, 0, 0, "a", "b")).isEqualTo("2");
+        assertThat(produce(topic, 7, 0, 2, "stale")).isEqualTo("INVALID_PRODUCER_EPOCH");
+        assertThat(produce(topic, 7, 1, 9, "early")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 7, 1, 2, "other")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 9, 0, 5, "unknown")).isEqualTo("UNKNOWN_PRODUCER_ID");
+        assertThat(produce(topic, 7, 1, 3, "d")).isEqualTo("7");
+        assertThat(rig.log(topic)).map(Message::text).containsExactly("a", "b", "a", "b", "a", "b", "c", "d");
+    }
+
+    @Test
+    void whatIsNotSupportedIsRefusedWithAReason() throws Exception {
+        String topic = rig.name("made");
+        try (Admin admin = Admin.create(rig.settings());
+                var producer = rig.producer("transactional.id=payments")) {
+            admin.createTopics(List.of(new NewTopic(topic, 3, (short) 3).configs(Map.of("retention.ms", "60000"))))
+                    .all()
+                    .get();
+            assertThat(admin.listTopics().names().get()).contains(topic);
+            assertThat(admin.describeTopics(List.of(topic))
+                            .allTopicNames()
+                            .get()
+                            .get(topic)
+                            .partitions())
+                    .hasSize(3);
+            var settings = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+            assertThat(admin.describeConfigs(List.of(settings))
+                            .all()
+                            .get()
+                            .get(settings)
+                            .get("retention.ms")
+                            .value())
+                    .isEqualTo("60000");
+
+            assertThatThrownBy(() -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                            .all()
+                            .get())
+                    .hasCauseInstanceOf(TopicExistsException.class);
+            assertThatThrownBy(() -> admin.createTopics(List.of(
+                                    new NewTopic("table", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+                            .all()
+                            .get())
+                    .hasCauseInstanceOf(InvalidConfigurationException.class)
+                    .hasMessageContaining("no compaction");
+            assertThatThrownBy(() -> admin.createTopics(List.of(
+                                    new NewTopic(rig.exchange.roster().memberName(3) + ".theirs", 1, (short) 1)))
+                            .all()
+                            .get())
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+            assertThatThrownBy(() -> admin.deleteTopics(List.of(topic)).all().get())
+                    .hasCauseInstanceOf(PolicyViolationException.class)
+                    .hasMessageContaining("quorum");
+            assertThatThrownBy(() -> admin.listTransactions().all().get())
+                    .hasRootCauseInstanceOf(UnsupportedVersionException.class);
+            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void anOffsetThatTheLogLacksIsOutOfRange() {
+        String topic = rig.topic(1);
+        var partition = new org.apache.kafka.common.TopicPartition(topic, 0);
+        rig.produce(topic, 0, 3);
+        try (var consumer = rig.consumer("auto.offset.reset=none")) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 4);
+
+            assertThatThrownBy(() -> Rig.poll(consumer, 1))
+                    .isInstanceOf(org.apache.kafka.clients.consumer.OffsetOutOfRangeException.class);
+        }
+        String receipt = "receipt " + topic + " --profile " + rig.profile + " --out " + topic + ".receipt --offset ";
+        rig.tally(receipt + 3).finish().failedSaying("does not hold offset 3");
+        rig.tally(receipt + 2).finish().succeeded();
+        rig.tally("verify " + topic + ".receipt --roster "
+                        + rig.exchange.folder().rosterFile())
+                .finish()
+                .succeeded();
+    }
+
+    @Test
+    void awayFromLoopbackEachUserLogsInOverTlsAndActsAsItsOwnApp() throws Exception {
+        rig.tally("gateway --host 0.0.0.0 --profile " + rig.profile).finish().failedSaying("--users");
+        TallyProcess.start(
+                        folder,
+                        Map.of(),
+                        List.of(
+                                "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost"
+                                        .split(" ")))
+                .finish()
+                .succeeded();
+        rig.tally("gateway add-user ana --users users --profile " + rig.newProfile(2, "customs-desk"))
+                .type("her secret\n")
+                .finish()
+                .succeeded();
+        assertThat(folder.resolve("users")).content().doesNotContain("secret");
+        String topic = rig.topic(1);
+        String closed = rig.name("closed");
+        Audience own = Audience.of(rig.exchange.roster().memberName(0));
+        rig.client
+                .createTopic(new CreateTopic(closed, 1, Retention.DEFAULT, false, 1, new Access(own, own)))
+                .join();
+        int port = Rig.freePort();
+        Function<String, KafkaProducer<String, String>> producerWith = password -> rig.producer(
+                "bootstrap.servers=localhost:" + port,
+                "security.protocol=SASL_SSL",
+                "sasl.mechanism=PLAIN",
+                "ssl.truststore.type=PEM",
+                "ssl.truststore.location=" + folder.resolve("cert.pem"),
+                "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=ana password=\""
+                        + password + "\";");
+
+        try (var _ = rig.tally(
+                                "gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
+                                        + port)
+                        .awaitOutput("ready");
+                var ana = producerWith.apply("her secret");
+                var impostor = producerWith.apply("a guess");
+                var plain = new Wire(port)) {
+            ana.send(new ProducerRecord<>(topic, "released")).get();
+            assertThatThrownBy(() ->
+                            ana.send(new ProducerRecord<>(closed, "forbidden")).get())
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() ->
+                            impostor.send(new ProducerRecord<>(topic, "forged")).get())
+                    .hasRootCauseInstanceOf(SaslAuthenticationException.class);
+            assertThatThrownBy(() -> plain.produce(topic, Wire.records(Compression.NONE, 1, 0, 0, "in the clear")))
+                    .isInstanceOfAny(IOException.class, RuntimeException.class);
+        }
+
+        assertThat(rig.log(topic))
+                .map(message -> message.publisherApp() + " " + message.text())
+                .containsExactly("customs-desk released");
+    }
+
+    @Test
+    void fuzzedRequestsNeverBringItDown() throws IOException {
+        String topic = rig.topic(2);
+        var random = new Random(8);
+        List<byte[]> seeds = Requests.ofEveryKind(topic);
+        for (int i = 0; i < 5000; i++) {
+            try (var wire = new Wire(rig.port)) {
+                wire.send(
+                        i % 4 == 0
+                                ? damagedBatch(topic, random)
+                                : mutate(seeds.get(random.nextInt(seeds.size())).clone(), 0, random));
+                wire.linger();
+            }
+        }
+
+        String after = rig.topic(1);
+        rig.produce(after, 0, 10);
+        assertThat(rig.kcat("-C -e -t " + after).finish().succeeded().lines()).isEqualTo(Rig.messages(0, 10));
+        assertThat(rig.gatewayLog()).doesNotContain("OutOfMemoryError", "unexpectedly");
+    }
+
+    @Test
+    void aBatchThatUnpacksToTooMuchIsRefused() throws IOException {
+        try (var wire = new Wire(rig.port)) {
+            assertThat(wire.produce(
+                            rig.topic(1), Wire.records(Compression.zstd().build(), 1, 0, 0, "0".repeat(40 << 20))))
+                    .isEqualTo("MESSAGE_TOO_LARGE");
+        }
+    }
+
+    /** Under a right checksum, so that the codecs and the record parser get to see it. */
+    private static byte[] damagedBatch(String topic, Random random) {
+        Compression codec = Compression.of(
+                        List.of("none", "gzip", "snappy", "lz4", "zstd").get(random.nextInt(5)))
+                .build();
+        ByteBuffer whole = Wire.records(codec, random.nextInt(3), 0, 0, "one", "two two two two two")
+                .buffer();
+        int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+        byte[] bytes = mutate(Arrays.copyOf(whole.array(), whole.remaining()), checked, random);
+        var crc = new CRC32C();
+        crc.update(bytes, checked, bytes.length - checked);
+        ByteBuffer batch = ByteBuffer.wrap(bytes).putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
+        return Wire.encode(Wire.batchOf(topic, MemoryRecords.readableRecords(batch)), (short) 9);
+    }
+
+    private static byte[] mutate(byte[] bytes, int from, Random random) {
+        for (int blows = random.nextInt(4); blows > 0; blows--) {
+            int at = random.nextInt(from, bytes.length);
+            int value = List.of(0, 1, 0x7f, 0x80, 0xff, random.nextInt(256)).get(random.nextInt(6));
+            Arrays.fill(bytes, at, Math.min(bytes.length, at + 1 + random.nextInt(4)), (byte) value);
+        }
+        return bytes;
+    }
+}
