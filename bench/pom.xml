@@ -41,6 +41,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tallystick</groupId>
+      <artifactId>tallystick-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- For the comparison only. The broker's jars are fetched when a Kafka target is first used. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

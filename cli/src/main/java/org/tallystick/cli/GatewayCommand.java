@@ -8,9 +8,9 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.ClientOptions;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.Entrance;
@@ -67,6 +67,14 @@ final class GatewayCommand implements Callable<Integer> {
                     "0 to 255. Gateways that hold the same credential at the same time need different ones. Default: 0.")
     private int id;
 
+    @Option(
+            names = "--producer-idle",
+            paramLabel = "SECONDS",
+            converter = Seconds.class,
+            description =
+                    "Forget an idempotent producer after this long. Keep it above any delivery.timeout.ms. Default: 900.")
+    private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (id < 0 || id > GatewayOptions.MAX_ID || port < 0 || port > 0xffff) {
@@ -81,8 +89,8 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
-        var gateway = new Gateway(new GatewayOptions(
-                listen, advertised == null ? host : advertised, entrance(), id, ClientOptions.DEFAULT));
+        var gateway = new Gateway(
+                new GatewayOptions(listen, advertised == null ? host : advertised, entrance(), id, producerIdle));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         Thread.currentThread().join();

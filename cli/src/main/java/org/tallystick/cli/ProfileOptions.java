@@ -51,7 +51,7 @@ final class ProfileOptions {
     }
 
     static ClientProfile read(@Nullable Path file) {
-        if (file == null || !isGiven()) {
+        if (file == null || file.toString().isEmpty()) {
             throw new CommandException("""
                     No profile was given. Pass --profile FILE, or set TALLY_PROFILE.
                     To try Tallystick, run `./tally dev --dir DIR`, which writes DIR/client.profile.""");

@@ -21,7 +21,6 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.governance.Topics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -59,10 +59,9 @@ final class AppSession implements Session {
             case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
-            case DeleteTopicsRequest _,
-                    DeleteRecordsRequest _,
-                    IncrementalAlterConfigsRequest _,
-                    CreatePartitionsRequest _ -> CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
+            case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
+            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
+                CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
             default -> shared.coordinator.answer(header, request, clientHost);
         };
     }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.gateway.admin.Cluster;
 import org.tallystick.gateway.groups.Coordinator;
 import org.tallystick.gateway.produce.Produce;
@@ -46,8 +47,11 @@ public final class Gateway implements AutoCloseable {
     private AppSession.Shared connect(ClientProfile profile) {
         AppId id = profile.credential().app();
         String member = profile.roster().memberName(id.member());
-        var app = new App(runtime.connect(profile, options.client()), member, id.name());
-        return new AppSession.Shared(app, new Produce(app, options.id()), new Coordinator(app, listener.nextThread()));
+        var app = new App(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
+        return new AppSession.Shared(
+                app,
+                new Produce(app, options.id(), options.producerIdle()),
+                new Coordinator(app, listener.nextThread()));
     }
 
     /** Messages that it has not acknowledged may still be logged, and their producers send them again. */

@@ -1,7 +1,7 @@
 package org.tallystick.gateway;
 
 import java.net.InetSocketAddress;
-import org.tallystick.client.model.ClientOptions;
+import java.time.Duration;
 import org.tallystick.gateway.wire.Entrance;
 import org.tallystick.transport.config.ClientProfile;
 
@@ -10,9 +10,13 @@ import org.tallystick.transport.config.ClientProfile;
  *
  * @param advertisedHost the name by which its clients reach it, which they are told after they first connect
  * @param id tells apart gateways that hold the same credential at the same time. A replacement takes its forerunner's
+ * @param producerIdle after this long, an idempotent producer's publisher ID may be lent to another
  */
 public record GatewayOptions(
-        InetSocketAddress listen, String advertisedHost, Entrance entrance, int id, ClientOptions client) {
+        InetSocketAddress listen, String advertisedHost, Entrance entrance, int id, Duration producerIdle) {
+    /** Far above the two minutes for which Kafka's producers retry by default. */
+    public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
+
     public static final int DEFAULT_PORT = 9092;
     public static final int MAX_ID = 255;
 
@@ -29,6 +33,6 @@ public record GatewayOptions(
                 "127.0.0.1",
                 new Entrance.Open(profile),
                 0,
-                ClientOptions.DEFAULT);
+                DEFAULT_PRODUCER_IDLE);
     }
 }

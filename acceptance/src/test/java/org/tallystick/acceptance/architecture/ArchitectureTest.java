@@ -53,7 +53,16 @@ class ArchitectureTest {
             Map.entry("adversary", List.of("ledger", "transport", "consensus", "storage", "serving", "node")),
             Map.entry(
                     "bench",
-                    List.of("ledger", "transport", "consensus", "storage", "client", "node", "adversary", "checker")));
+                    List.of(
+                            "ledger",
+                            "transport",
+                            "consensus",
+                            "storage",
+                            "client",
+                            "node",
+                            "gateway",
+                            "adversary",
+                            "checker")));
 
     static final Set<String> MODULES = new TreeSet<>(MAY_USE.keySet());
 

@@ -85,6 +85,27 @@ class GatewayTest {
     }
 
     @Test
+    void anIdleProducersPublisherIdIsLentAgainAndItsNumbersGoOn() throws IOException, InterruptedException {
+        String topic = rig.topic(1);
+        int port = Rig.freePort();
+        try (var _ = rig.tally("gateway --id 1 --producer-idle 0.001 --port " + port + " --profile " + rig.profile)
+                        .awaitOutput("ready");
+                var wire = new Wire(port)) {
+            for (int producer = 0; producer < 3; producer++) {
+                assertThat(wire.produce(topic, Wire.records(Compression.NONE, producer, 0, 0, "the same")))
+                        .isEqualTo("" + producer);
+                Thread.sleep(5);
+            }
+            assertThat(wire.produce(topic, Wire.records(Compression.NONE, 0, 0, 1, "forgotten")))
+                    .isEqualTo("UNKNOWN_PRODUCER_ID");
+        }
+
+        List<Message> log = rig.log(topic);
+        assertThat(log).map(Message::sequence).containsExactly(0L, 1L, 2L);
+        assertThat(log).map(Message::publisher).containsOnly(log.getFirst().publisher());
+    }
+
+    @Test
     void whatIsNotSupportedIsRefusedWithAReason() throws Exception {
         String topic = rig.name("made");
         try (Admin admin = Admin.create(rig.settings());

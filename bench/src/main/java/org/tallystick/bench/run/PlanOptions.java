@@ -23,7 +23,10 @@ final class PlanOptions {
     @Option(names = "--client-scale", paramLabel = "X", description = "Multiplies the clients. Overrides the file's.")
     private @Nullable Double clientScale;
 
-    @Option(names = "--target", paramLabel = "NAME", description = "tallystick (the default), kafka or kafka-fsync.")
+    @Option(
+            names = "--target",
+            paramLabel = "NAME",
+            description = "tallystick (the default), gateway, kafka or kafka-fsync.")
     private String target = "tallystick";
 
     @Option(names = "--groups", paramLabel = "N", description = "How many groups of seven nodes. Default: 1.")

@@ -2,6 +2,7 @@ package org.tallystick.bench.run;
 
 import java.io.IOException;
 import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.kafka.GatewayTarget;
 import org.tallystick.bench.broker.kafka.KafkaTarget;
 import org.tallystick.bench.broker.tallystick.TallystickTarget;
 import org.tallystick.bench.folder.RunFolder;
@@ -13,11 +14,12 @@ final class Targets {
     static Target named(String name) {
         return switch (name) {
             case "tallystick" -> new TallystickTarget();
+            case "gateway" -> new GatewayTarget();
             case "kafka" -> new KafkaTarget(false);
             case "kafka-fsync" -> new KafkaTarget(true);
             default ->
                 throw new IllegalArgumentException(
-                        "There is no target called '" + name + "'. Use tallystick, kafka or kafka-fsync.");
+                        "There is no target called '" + name + "'. Use tallystick, gateway, kafka or kafka-fsync.");
         };
     }
 

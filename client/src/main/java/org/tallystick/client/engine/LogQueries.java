@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
@@ -83,7 +84,8 @@ public final class LogQueries {
                     records.toList().get(index),
                     new MerkleTree(records.hashes()).path(index),
                     SliceProof.of(range, 0, slice),
-                    context.roster.charterOf(place.group));
+                    context.roster.charterOf(place.group),
+                    EpochProof.chainOf(context.roster));
         });
     }
 

@@ -5,12 +5,18 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -97,6 +103,36 @@ class RestartTest {
         assertThat(exchange.await(fresh).offset()).isEqualTo(2);
         assertThat(repeated.join()).isEqualTo(original);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c");
+    }
+
+    private static List<CompletableFuture<Receipt>> sendTogether(
+            PublisherEngine publisher, long sequence, String... texts) {
+        List<Content> contents =
+                Arrays.stream(texts).map(each -> text(each).content()).toList();
+        return Pending.together(new TopicPartition(text("").topic(), 0), sequence, contents, Compression.NONE).stream()
+                .map(publisher::send)
+                .toList();
+    }
+
+    @Test
+    void aRunThatReachesBeyondWhatTheLogHoldsIsCompletedOnce() {
+        Receipt original = exchange.await(sendTogether(before, 0, "a", "b").get(1));
+
+        var again = sendTogether(second.publisher(), 0, "a", "b", "c", "d");
+
+        assertThat(exchange.await(again.get(3)).proof().header().count()).isEqualTo(2);
+        assertThat(again.get(1).join()).isEqualTo(original);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void nothingOfARunIsPublishedBehindAConflict() {
+        exchange.await(sendTogether(before, 0, "a").get(0));
+
+        var other = sendTogether(second.publisher(), 0, "x", "y");
+
+        assertThat(exchange.failureOf(other.get(1)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
     }
 
     @Test

@@ -16,12 +16,15 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCon
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.tallystick.client.model.Content;
@@ -42,6 +45,15 @@ public final class TopicAdmin {
     public static ApiException needsAProposal() {
         return new PolicyViolationException(
                 "No app can delete or change a topic by itself. Ask your member to propose it with `tally proposal`; a quorum of members must approve whatever could destroy or expose data.");
+    }
+
+    /** Kafka's own way of refusing this request drops the reason. */
+    public static ApiMessage refuse(DeleteTopicsRequest request) {
+        var answer = (DeleteTopicsResponseData)
+                request.getErrorResponse(needsAProposal()).data();
+        answer.responses()
+                .forEach(topic -> topic.setErrorMessage(needsAProposal().getMessage()));
+        return answer;
     }
 
     public static CompletableFuture<CreateTopicsResponseData> create(App app, CreateTopicsRequest request) {

@@ -25,18 +25,17 @@ final class Leases {
     static final int MAX_LEASES = 1024;
     private static final int FIRST_INSTANCE = Register.FIRST_INSTANCE / 2;
 
-    /** Far above the two minutes for which Kafka's producers retry by default. */
-    private static final long IDLE_MILLIS = Duration.ofMinutes(15).toMillis();
-
     private final App app;
     private final int gatewayId;
+    private final Duration idle;
     private final InOrder order = new InOrder();
     private final List<Lease> all = new ArrayList<>();
 
     /** Holds the number of leases. Null until they have been read. */
     private @Nullable Register count;
 
-    Leases(App app, int gatewayId) {
+    Leases(App app, int gatewayId, Duration idle) {
+        this.idle = idle;
         this.app = app;
         this.gatewayId = gatewayId;
     }
@@ -97,10 +96,10 @@ final class Leases {
             throw new UnknownProducerIdException(
                     "The producer has been idle for so long that the gateway has forgotten it.");
         }
-        if (oldest == null || oldest.idleMillis() < IDLE_MILLIS) {
+        if (oldest == null || oldest.idleMillis() < idle.toMillis()) {
             if (all.size() == MAX_LEASES) {
                 throw new PolicyViolationException(
-                        "This app has had 1,024 idempotent producers within 15 minutes. Keep producers open, or run another gateway with its own --id.");
+                        "This app has lately had 1,024 idempotent producers. Keep producers open, or run another gateway with its own --id.");
             }
             oldest = newLease(all.size(), counted);
             synchronized (all) {

@@ -1,6 +1,7 @@
 package org.tallystick.gateway.produce;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,9 +49,9 @@ public final class Produce {
     private @Nullable Publisher plain;
 
     /** @param gatewayId tells apart the gateways that hold one credential */
-    public Produce(App app, int gatewayId) {
+    public Produce(App app, int gatewayId, Duration producerIdle) {
         this.app = app;
-        this.leases = new Leases(app, gatewayId);
+        this.leases = new Leases(app, gatewayId, producerIdle);
         this.plainInstance = Leases.instanceOf(gatewayId, Leases.MAX_LEASES);
     }
 

@@ -43,7 +43,7 @@ final class KafkaClients implements Clients {
         options.topics().forEach(topic -> partitions.addAll(partitionsOf(topic)));
     }
 
-    private static List<TopicPartition> partitionsOf(TopicSpec topic) {
+    static List<TopicPartition> partitionsOf(TopicSpec topic) {
         return IntStream.range(0, topic.partitions())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();

@@ -134,7 +134,11 @@ record KafkaSettings(Workload workload, boolean syncs) {
     }
 
     static Map<String, Object> consumer(KafkaCluster cluster, Clients.Identity who) {
-        Map<String, Object> settings = client(cluster, who);
+        return consumer(client(cluster, who));
+    }
+
+    /** Adds to settings that say where and who. */
+    static Map<String, Object> consumer(Map<String, Object> settings) {
         settings.put("key.deserializer", ByteArrayDeserializer.class);
         settings.put("value.deserializer", ByteArrayDeserializer.class);
         settings.put("enable.auto.commit", false);
@@ -146,7 +150,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
     }
 
     /** Lets anyone try to do better: the variable holds words of the form {@code name=value}. */
-    private static Map<String, Object> overridden(Map<String, Object> settings, String variable) {
+    static Map<String, Object> overridden(Map<String, Object> settings, String variable) {
         for (String word : Machine.optionsFrom(variable)) {
             int sign = word.indexOf('=');
             if (sign < 1) {

@@ -1,0 +1,48 @@
+package org.tallystick.bench.broker.kafka;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.tallystick.TallystickTarget;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.ExchangeFolder;
+
+/** An exchange whose publishers and subscribers are Kafka's own clients, behind gateways. */
+public final class GatewayTarget implements Target {
+    private final Target exchange = new TallystickTarget();
+    private final Target kafka = new KafkaTarget(false);
+
+    @Override
+    public void prepare(Path folder, Workload workload, int groups, List<String> hosts) throws IOException {
+        exchange.prepare(folder, workload, groups, hosts);
+    }
+
+    @Override
+    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+            throws IOException, InterruptedException {
+        return exchange.startNodes(folder, workload, members, data, logs);
+    }
+
+    @Override
+    public Clients openClients(Path folder, Clients.Options options) throws IOException {
+        return new GatewayClients(ExchangeFolder.open(folder), options, exchange.openClients(folder, options));
+    }
+
+    @Override
+    public boolean canResend() {
+        return kafka.canResend();
+    }
+
+    @Override
+    public int filesPerClient() {
+        return kafka.filesPerClient();
+    }
+
+    @Override
+    public int offersPerThreadSecond() {
+        return kafka.offersPerThreadSecond();
+    }
+}
