@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -32,10 +33,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Governance;
 import org.tallystick.client.model.Message;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.log.Retention;
 
 /** What the gateway itself must get right: retries, refusals, logging in, and hostile input. */
@@ -150,6 +155,38 @@ class GatewayTest {
             assertThatThrownBy(() -> admin.listTransactions().all().get())
                     .hasRootCauseInstanceOf(UnsupportedVersionException.class);
             assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aRightThatIsGrantedOrTakenReachesARunningGateway() throws IOException {
+        String member = rig.exchange.roster().memberName(0);
+        String topic = rig.name(member + ".private");
+        Audience own = Audience.of(member);
+        rig.client
+                .createTopic(new CreateTopic(topic, 1, Retention.DEFAULT, false, 1, new Access(Audience.NOBODY, own)))
+                .join();
+        assertThat(produce(topic, 20, 0, 0, "too early")).isEqualTo("TOPIC_AUTHORIZATION_FAILED");
+
+        Governance governance = rig.client.governance();
+        Digest motion = governance
+                .propose(rig.exchange.authority(0), "to publish", new SetAccess(topic, Right.PUBLISH, own))
+                .join()
+                .motion().digest();
+        IntStream.range(1, 5)
+                .forEach(voter -> governance
+                        .vote(rig.exchange.authority(voter), motion, true)
+                        .join());
+        assertThat(produce(topic, 20, 0, 0, "allowed")).isEqualTo("0");
+
+        try (var consumer = rig.consumer("auto.offset.reset=earliest")) {
+            consumer.assign(List.of(new org.apache.kafka.common.TopicPartition(topic, 0)));
+            Rig.poll(consumer, 1);
+            governance
+                    .propose(
+                            rig.exchange.authority(0), "to close it", new SetAccess(topic, Right.READ, Audience.NOBODY))
+                    .join();
+            assertThatThrownBy(() -> Rig.poll(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
         }
     }
 

@@ -1,7 +1,9 @@
 package org.tallystick.gateway.wire;
 
-import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -12,35 +14,93 @@ import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.Names;
 
-/** One credential's access to the exchange, shared by all connections that log in as it. */
-public record App(TallyClient client, String member, String name) {
+/** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
+public final class App {
+    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Fails with Kafka's error if there is no such topic. */
+    private final TallyClient client;
+    private final String member;
+    private final String name;
+
+    /** The client keeps a topic as it first found it, while members may change its access or delete it. */
+    private final Map<String, Topic> latest = new ConcurrentHashMap<>();
+
+    private volatile long refreshedAtNanos = System.nanoTime();
+    private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
+
+    public App(TallyClient client, String member, String name) {
+        this.client = client;
+        this.member = member;
+        this.name = name;
+    }
+
+    public TallyClient client() {
+        return client;
+    }
+
+    public String name() {
+        return member + "/" + name;
+    }
+
+    /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic. */
     public CompletableFuture<Topic> topic(@Nullable String topic) {
         if (topic == null || !Names.isValid(topic)) {
             return CompletableFuture.failedFuture(new InvalidTopicException(
                     "A topic's name is 1 to 249 letters, digits, dots, dashes and underscores."));
         }
-        return client.topic(topic).thenApply(found -> {
-            if (found.isDeleted()) {
-                throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
-            }
-            return found;
-        });
+        if (System.nanoTime() - refreshedAtNanos > REFRESH_NANOS) {
+            refresh();
+        }
+        Topic known = latest.get(topic);
+        return (known != null
+                        ? CompletableFuture.completedFuture(known)
+                        : client.topic(topic).thenApply(found -> latest.computeIfAbsent(topic, _ -> found)))
+                .thenApply(found -> {
+                    if (found.isDeleted()) {
+                        throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
+                    }
+                    return found;
+                });
     }
 
-    /** Fails with Kafka's error unless the partition exists and the governance log lets this app use it so. */
+    /** Never fails: without a quorum, what is known stands. */
+    private synchronized CompletableFuture<?> refresh() {
+        if (refreshing.isDone()) {
+            refreshedAtNanos = System.nanoTime();
+            refreshing = client.governance()
+                    .read(catalog -> {
+                        latest.replaceAll(
+                                (topic, known) -> catalog.everCreated(topic).orElse(known));
+                        return catalog.height();
+                    })
+                    .exceptionally(_ -> null);
+        }
+        return refreshing;
+    }
+
+    /**
+     * Fails with Kafka's error unless the partition exists and the governance log lets this app use it so. The members enforce
+     * that in any case: this only finds the right error for the client.
+     */
     public CompletableFuture<TopicPartition> partition(@Nullable String topic, int index, Right right) {
-        return topic(topic).thenApply(found -> {
-            if (index < 0 || index >= found.partitionCount()) {
-                throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
-            }
-            if (!found.access().of(right).includes(member, name)) {
-                throw new TopicAuthorizationException("App " + member + "/" + name + " may not "
-                        + right.name().toLowerCase(Locale.ROOT) + " in " + topic
-                        + ". A member can propose to let it, and a quorum of them must approve.");
-            }
-            return new TopicPartition(found.name(), index);
-        });
+        return topic(topic)
+                .thenCompose(found -> allows(found, right)
+                        ? CompletableFuture.completedFuture(found)
+                        : refresh().thenCompose(_ -> topic(topic)))
+                .thenApply(found -> {
+                    if (index < 0 || index >= found.partitionCount()) {
+                        throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
+                    }
+                    if (!allows(found, right)) {
+                        throw new TopicAuthorizationException(
+                                name() + " may not " + right.verb() + " the topic '" + topic
+                                        + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
+                    }
+                    return new TopicPartition(found.name(), index);
+                });
+    }
+
+    private boolean allows(Topic topic, Right right) {
+        return topic.access().of(right).includes(member, name);
     }
 }
