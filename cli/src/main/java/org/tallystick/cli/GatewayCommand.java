@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -9,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
@@ -121,8 +124,8 @@ final class GatewayCommand implements Callable<Integer> {
                     Path app)
             throws IOException {
         ClientProfile.read(app);
-        String password = System.console() != null && System.console().isTerminal()
-                ? new String(System.console().readPassword("Password for %s: ", name))
+        String password = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal)
+                ? new String(Objects.requireNonNull(System.console()).readPassword("Password for %s: ", name))
                 : new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
         if (password == null || password.isEmpty()) {
             throw new CommandException("No password was given, so nothing was changed.");

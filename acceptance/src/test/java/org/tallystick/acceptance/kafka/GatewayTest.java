@@ -28,6 +28,7 @@ import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,14 +123,18 @@ class GatewayTest {
             assertThat(admin.describeTopics(List.of(topic))
                             .allTopicNames()
                             .get()
-                            .get(topic)
+                            .values()
+                            .iterator()
+                            .next()
                             .partitions())
                     .hasSize(3);
             var settings = new ConfigResource(ConfigResource.Type.TOPIC, topic);
             assertThat(admin.describeConfigs(List.of(settings))
                             .all()
                             .get()
-                            .get(settings)
+                            .values()
+                            .iterator()
+                            .next()
                             .get("retention.ms")
                             .value())
                     .isEqualTo("60000");
@@ -172,7 +177,8 @@ class GatewayTest {
         Digest motion = governance
                 .propose(rig.exchange.authority(0), "to publish", new SetAccess(topic, Right.PUBLISH, own))
                 .join()
-                .motion().digest();
+                .motion()
+                .digest();
         IntStream.range(1, 5)
                 .forEach(voter -> governance
                         .vote(rig.exchange.authority(voter), motion, true)
@@ -304,7 +310,7 @@ class GatewayTest {
         ByteBuffer whole = Wire.records(codec, random.nextInt(3), 0, 0, "one", "two two two two two")
                 .buffer();
         int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-        byte[] bytes = mutate(Arrays.copyOf(whole.array(), whole.remaining()), checked, random);
+        byte[] bytes = mutate(Utils.toArray(whole), checked, random);
         var crc = new CRC32C();
         crc.update(bytes, checked, bytes.length - checked);
         ByteBuffer batch = ByteBuffer.wrap(bytes).putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());

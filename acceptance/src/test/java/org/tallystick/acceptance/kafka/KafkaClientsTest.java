@@ -135,7 +135,9 @@ class KafkaClientsTest {
 
             long time = log.get(6).timeMillis();
             assertThat(consumer.offsetsForTimes(Map.of(first(topic), time))
-                            .get(first(topic))
+                            .values()
+                            .iterator()
+                            .next()
                             .offset())
                     .isEqualTo(log.stream()
                             .filter(message -> message.timeMillis() >= time)
@@ -212,7 +214,9 @@ class KafkaClientsTest {
             assertThat(admin.describeConsumerGroups(List.of(group))
                             .all()
                             .get()
-                            .get(group)
+                            .values()
+                            .iterator()
+                            .next()
                             .members())
                     .isEmpty();
             var committed = admin.listConsumerGroupOffsets(group)

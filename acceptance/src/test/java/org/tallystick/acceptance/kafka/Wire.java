@@ -21,6 +21,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 
 /** Speaks Kafka's protocol by hand, to send what no client would, or exactly when. */
 final class Wire implements AutoCloseable {
@@ -36,7 +37,7 @@ final class Wire implements AutoCloseable {
     static byte[] encode(ApiMessage request, short version) {
         var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "by-hand", 1);
         ByteBuffer bytes = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
-        return Arrays.copyOf(bytes.array(), bytes.remaining());
+        return Utils.toArray(bytes);
     }
 
     static ProduceRequestData batchOf(String topic, MemoryRecords records) {

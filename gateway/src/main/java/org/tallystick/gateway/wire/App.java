@@ -71,7 +71,7 @@ public final class App {
                     .read(catalog -> {
                         latest.replaceAll(
                                 (topic, known) -> catalog.everCreated(topic).orElse(known));
-                        return catalog.height();
+                        return latest.size();
                     })
                     .exceptionally(_ -> null);
         }
