@@ -44,7 +44,7 @@ The others' p99 was 2.4 and 4.3 times that before, and when the two returned the
 | A proposal's way to the follower's replica | 2 | 13 to 20 |
 | From proposal to certificate | 21 | 135 to 165, or about 90 at the second freeze |
 
-Some 500 view changes cost each replica about 0.1 s, the compilers take 5 to 7 cores, and 1,500 clients shake hands, all on the same
+Some 500 view changes come at once, the compilers take 5 to 7 cores, and over a thousand clients shake hands, all on the same
 machine. The timers' scan and the counting of asks were then made cheaper; the gain was not measured by itself.
 
 *Wrong guess:* that the compiler was the main cause. With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` it did about a third
@@ -68,9 +68,9 @@ And the journal is now decoded on several threads. At 15,000 messages a second, 
 
 | | Five nodes current | Acknowledgements at half of the rate | Backlog gone | Leader changes |
 |---|---|---|---|---|
-| Before | 5.5 | 9 | 15 | about 8,400 |
-| With the patience (and the compiler options above) | 5.3 | 8 | 13 | 274 |
-| And the threads | 3.9 | 6 | 15 | those of two members that came 2 to 3 s later |
+| Before | 5.5 | 9 | 15 | about 3,000 |
+| With the patience (and the compiler options above) | 5.3 | 8 | 13 | 212 at most |
+| And the threads | 3.9 | 6 | 15 | 1,650, as two members came 2 to 3 s later |
 
 That is within 3.5 s of a quorum being up, but `resume_s` counts the start too, and **misses 5**. Of the 3 s before a node listens, about half is
 loading classes and native libraries, which an ahead-of-time cache made by a training run should shorten. The tail is some 60 CPU-seconds
