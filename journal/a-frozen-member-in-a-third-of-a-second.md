@@ -47,19 +47,31 @@ The others' p99 was 2.4 and 4.3 times that before, and when the two returned the
 Some 500 view changes come at once, the compilers take 5 to 7 cores, and over a thousand clients shake hands, all on the same
 machine. The timers' scan and the counting of asks were then made cheaper; the gain was not measured by itself.
 
-*Wrong guess:* that the compiler was the main cause. With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` it did about a third
-of the work, and the burst was no smaller (others' p99 194 ms against 105). The options do not ship.
+Much of the burst is code that runs for the first time. In one run at scale 0.1, each member in turn froze for 3 s:
+
+| Freeze | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| The others' median in its worst 0.2 s, in ms (about 28 before) | 184 | 77 | 157 | 44 | 45 | 59 | 59 |
+| Resumed in, s | 0.8 | 1.2 | 0.9 | 0.8 | 0.9 | 0.8 | 1.1 |
+
+So rehearsing a failover as a node starts is the most promising next step. The worst first freeze seen at this scale had a median of 395 ms.
+In the even freezes the pace rose at once, as it used to, and no difference showed, so the slow rise is unproven. In the second
+after each return the median was 59 to 109 ms, and every stage was slower alike, syncs included, as on a machine with no core to spare.
+
+*Tried:* `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. The compiler did about a third of the work, and the burst was no smaller
+(others' p99 194 ms against 105). The options do not ship.
 
 *Weighed, not built.* A standby connection for each publisher would double the connections to save a handshake of some 10 ms. Clients in one
 process could share what they notice, but that helps a benchmark far more than real apps. One ask for all of a member's partitions would
-halve the statements, and is the next thing to try.
+halve the statements, at the price of a second mechanism.
 
 ## Liars
 
 At scale 0.1, from 10 s into the fault, the p99 of single seconds under `equivocate` was 37 to 58 ms, against 37 to 53 before. Under
 `tamper` it was 38 to 57 ms from the fifth second to the tenth, and then 69 to 144, beginning in the very second in which the disk's writes went
 from 0.1 to over 1 ms. The first seconds are what is left: `censor` 1.7 s, `stale` 1.2 s for most subscribers and 3 s at worst, and
-`drag` three seconds of 0.65 s. Those timers are unchanged, since a liar can always stay just inside them.
+`drag` three seconds of 0.65 s. `spam` deposed nobody, and took 2.5 s at worst; from 10 s on, single seconds had a p99 of
+115 to 178 ms, against 88 to 145 just before. Those timers are unchanged, since a liar can always stay just inside them.
 
 ## After a power cut
 
