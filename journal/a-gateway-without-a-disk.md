@@ -1,0 +1,46 @@
+# A gateway without a disk
+
+**Problem.** Kafka's clients expect their broker to remember two things: each idempotent producer's sequence numbers, and each group's offsets.
+The gateway must keep both when it is killed and its machine is lost. None of the options below was timed; the counts follow from the design.
+
+## Where to keep them
+
+| Option | Why not |
+|---|---|
+| A local file | Lost with the machine. |
+| A topic that is read from the start, as Kafka's own | There is no compaction, so a start would read 30 days of commits. |
+| The same with snapshots | It needs a snapshot format, a search for the last one, and a rule for who may write. |
+| **A publisher's last message** | Chosen. |
+
+Members already prove any publisher's latest slice, because a restarted publisher needs that. So a name is hashed to a publisher ID of the app, and
+the value is what it published last. That gave authentication, fencing and expiry with no change to any node. The price is one publisher ID for each
+name, for ever, and that a commit writes all of a group's offsets. Commits that pile up behind a write are merged.
+
+## Numbering a producer
+
+The obvious mapping, one publisher ID for each Kafka producer ID, fails slowly. A producer gets a new ID at every start, and a member has 5,714
+IDs in a partition for all time: a job that starts hourly would lock its member out in eight months. So IDs are lent, and what is stored is where the
+producer's 0 lies in the publisher's numbers.
+
+Putting Kafka's numbers into a hidden header would have needed no storing, but every native reader and every receipt would carry it.
+
+**Wrong guesses, caught on paper.**
+
+- That an ID which has never been lent starts at 0, so that nothing need be stored. An expired register looks the same, and its first batches would
+  have been taken for duplicates and dropped. So every first batch asks a quorum, and stores the answer.
+- That a producer has one epoch. The Java client raises it for one partition while others are still in flight, so there is one for each partition.
+- That the client library's topic was good enough for finding the right error. It never changes once found, so a right that was granted later stayed refused.
+
+## One batch, one slice
+
+Kafka answers with the first offset, and the client counts on from it. The library cut slices at 64 KiB, and others' messages could come in between.
+`Publisher.sendTogether` keeps a batch whole. Refusing what does not fit was the tidier rule, but librdkafka sends up to 10,000 records in a batch and does
+not split one that is refused. So those take several slices, and get the offset −1 if they were in fact parted.
+
+## Smaller choices
+
+- **One broker.** Showing the members as seven brokers would have let clients' own retries and metadata fight with the library's.
+- **The high watermark comes from a quorum** when a consumer starts or jumps. kcat takes a watermark equal to its offset for the end of the partition,
+  and would otherwise stop early whenever a member was slow.
+- **Compressed batches are unpacked to a bounded buffer first.** Kafka's iterators allocate what a record claims to need.
+- **Receipts are a topic**, so that any client in any language can fetch them.
