@@ -182,7 +182,7 @@ final class Requests {
                 if (isVoid(request)) {
                     hadAny = true;
                     backlog.byFirstSequence.remove(request.header().firstSequence());
-                    allowances.release(request);
+                    release(request);
                     refuse(request, Refusal.FORBIDDEN);
                 }
             }
