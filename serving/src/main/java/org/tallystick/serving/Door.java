@@ -131,11 +131,6 @@ final class Door {
         ordinaryHabit.add(costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom() || isStrained(), shard.nowMicros);
     }
 
-    /** Whether such a delay is more than the bulk window alone can bring down. */
-    boolean isChokedByBulk(long tookMicros) {
-        return shard.mix.bulkiness() == 1 && tookMicros > bulk.targetMicros() * 3 / 2;
-    }
-
     /** If so, senders hold back by themselves, and an open door does not show what they would send. */
     boolean isStrained() {
         return Math.max(usualDelay.excessMicros(shard.nowMicros), ordinary.oldestAgeMicros() - usualDelay.micros())

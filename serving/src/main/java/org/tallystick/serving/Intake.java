@@ -42,7 +42,6 @@ final class Intake {
     private long ordinaryBytes;
     private long waitingBytes;
     private long slowAtMicros = Long.MIN_VALUE;
-    private long lastTookMicros;
     private boolean isPaused;
 
     Intake(Session session, Door door) {
@@ -148,7 +147,6 @@ final class Intake {
     void onCertified(SliceHeader slice) {
         Window.Ticket ticket = ticketOf(slice);
         if (ticket != null) {
-            lastTookMicros = shard.nowMicros - ticket.issuedAtMicros;
             door.onCertified(ticket);
         }
     }
@@ -215,10 +213,7 @@ final class Intake {
     }
 
     private boolean isOrdinary(Authentic slice) {
-        int shareBytes = shard.doorSizes.ordinaryShareBytes();
-        // On a slow disk a few dozen flooders' shares are a queue by themselves.
-        boolean hasShare = waitingBytes <= shareBytes || !door.isChokedByBulk(lastTookMicros);
-        return (hasShare && ordinaryBytes + costOf(slice) <= shareBytes)
+        return ordinaryBytes + costOf(slice) <= shard.doorSizes.ordinaryShareBytes()
                 || habit.covers(slice.submission().sizeBytes(), shard.nowMicros);
     }
 

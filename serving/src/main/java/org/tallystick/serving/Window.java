@@ -125,7 +125,7 @@ final class Window {
     }
 
     /** Well above the usual, because some leaders are further away, and so that a window can grow. */
-    long targetMicros() {
+    private long targetMicros() {
         return usualDelay.micros() * 3 / 2 + slackMicros;
     }
 
