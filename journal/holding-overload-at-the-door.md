@@ -47,3 +47,4 @@ Without a door there were 116 leader changes and 3.1 GB. `hot-partition.yaml`, a
 **What is left.** A flood of small slices gets the lenient window, and so may add some 200 ms for everyone. Fairness is among connections, so an
 app with many can crowd the other apps of its own member. The door cannot shorten a stall of the disk itself, and it does not tell clients
 that moving will not help: in a stall of 5 s, 12,780 of them left their member.
+[an-overload-that-does-not-feed-itself.md](an-overload-that-does-not-feed-itself.md) deals with that.

@@ -24,6 +24,6 @@ exploring: most ended before the disk slowed, or were blamed on a neighbour.
 1. `Chore.keepUp` makes the appending thread do a checkpoint that is too far behind, which stops its votes, and is the likely standstill.
    Holding publishers at the door would be better. **Done:** [never-standing-still.md](never-standing-still.md).
 2. Keep an overload from feeding itself. Clients whose slices wait 2 s send them again and change member, thousands at once, and
-   leaders are deposed for a slowness that is the disk's.
+   leaders are deposed for a slowness that is the disk's. **Done:** [an-overload-that-does-not-feed-itself.md](an-overload-that-does-not-feed-itself.md).
 3. Write less: publishers by number and not by their 85 bytes, and leaves by reference. That is about 15%.
 4. Measure with a disk for each member, as they will have in life.
