@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.node.local.ConsolePort;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Option;
 @Command(name = "dev", description = "Start, or restart, a local exchange in the foreground. Ctrl-C stops it.")
 final class DevCommand implements Callable<Integer> {
     private static final int MAX_GROUPS = 64;
+    private static final int CONSOLE_PORT = 8080;
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
 
     @Option(
@@ -70,8 +72,8 @@ final class DevCommand implements Callable<Integer> {
             }
             var exchange = new LocalExchange(openOrFound(), Launch.standard());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(exchange)));
-            try {
-                start(exchange);
+            try (var console = ConsolePort.open(exchange.folder(), CONSOLE_PORT)) {
+                start(exchange, console);
                 watch(exchange);
                 return 0;
             } finally {
@@ -99,7 +101,7 @@ final class DevCommand implements Callable<Integer> {
         return folder;
     }
 
-    private void start(LocalExchange exchange) throws IOException {
+    private void start(LocalExchange exchange, ConsolePort console) throws IOException {
         ExchangeFolder folder = exchange.folder();
         System.err.println("Starting " + folder.nodeCount() + " nodes.");
         try {
@@ -118,6 +120,8 @@ final class DevCommand implements Callable<Integer> {
                 "  %-14s %s%n",
                 "Kafka gateway",
                 startGateway(ClientProfile.read(folder.profileFile())).address());
+        System.err.println("The console is at http://127.0.0.1:" + console.port() + "/"
+                + (console.port() == CONSOLE_PORT ? "" : ", because port " + CONSOLE_PORT + " is taken."));
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
                 + folder.profileFile());
     }

@@ -155,6 +155,11 @@ final class Partition {
         return isStarted;
     }
 
+    /** It has work, and its view has not started. */
+    boolean awaitsLeader() {
+        return !isStarted() && watchIndex >= 0;
+    }
+
     Lock lock() {
         return lockProof == null ? recoveredLock : Lock.of(lockProof.get());
     }

@@ -372,7 +372,7 @@ public final class Replica {
         int[] led = new int[context.seat.size()];
         for (Partition partition : partitions.all()) {
             abstaining += partition.maySpeak() ? 0 : 1;
-            changingView += !partition.isStarted() && partition.watchIndex >= 0 ? 1 : 0;
+            changingView += partition.awaitsLeader() ? 1 : 0;
             led[partition.leader()]++;
         }
         return new ReplicaStatus(
@@ -385,6 +385,10 @@ public final class Replica {
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList());
+    }
+
+    public Leadership leadership() {
+        return Leadership.of(partitions.all());
     }
 
     public Conduct conduct(int member) {

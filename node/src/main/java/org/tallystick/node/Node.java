@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.console.Console;
+import org.tallystick.node.console.Disclosure;
+import org.tallystick.node.console.Pulse;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.Routes;
 import org.tallystick.node.monitor.Monitoring;
@@ -189,6 +193,10 @@ public final class Node implements AutoCloseable {
         gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
         var vitals = new Vitals(seat, replicaThread.newInbox(), disk::waitingMicros, () -> isLeaving, statistics);
         vitals.start(watch);
+        var pulse = new Pulse(serving, vitals);
+        pulse.start(watch, statistics);
+        var consoleSources = new Console.Sources(
+                keeper.latest(), store, List::of, replicaThread.newInbox(), vitals, pulse, statistics, serving);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         Transport handshakes = own(Transport.prompt("handshakes", threads.clients()), Transport::close);
@@ -197,6 +205,7 @@ public final class Node implements AutoCloseable {
         scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, () -> {
             serving.finishTurn();
+            pulse.afterTurn();
             replica.setStoreFull(store.isFull());
         });
         LOG.info(
@@ -208,6 +217,9 @@ public final class Node implements AutoCloseable {
                 clientLoops.describe());
         if (config.httpListen() != null) {
             var routes = new Monitoring(seat, vitals, statistics, serving::counters).addTo(new Routes());
+            if (config.console() != Disclosure.OFF) {
+                new Console(seat, config.console(), consoleSources).addTo(routes);
+            }
             own(new HttpPort(config.httpListen(), routes), HttpPort::close).start();
         }
     }

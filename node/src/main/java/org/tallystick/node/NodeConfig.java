@@ -14,6 +14,7 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Tenure;
+import org.tallystick.node.console.Disclosure;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.storage.Keeping;
 import org.tallystick.transport.config.CharterFile;
@@ -40,6 +41,7 @@ public record NodeConfig(
         Address peerListen,
         Address clientListen,
         @Nullable Address httpListen,
+        Disclosure console,
         int maxClients,
         int catchUpMibPerSecond,
         int diskMibPerSecond,
@@ -113,6 +115,7 @@ public record NodeConfig(
                 peerListen,
                 clientListen,
                 httpListen,
+                parseConsole(in),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
@@ -120,6 +123,15 @@ public record NodeConfig(
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
+    }
+
+    private static Disclosure parseConsole(Section in) {
+        return switch (in.has("console") ? in.text("console") : "headers") {
+            case "off" -> Disclosure.OFF;
+            case "headers" -> Disclosure.HEADERS;
+            case "messages" -> Disclosure.MESSAGES;
+            default -> throw in.wrong("console", "must be \"off\", \"headers\" or \"messages\"");
+        };
     }
 
     private static @Nullable Address parseHttpListen(Section in) {

@@ -11,6 +11,8 @@ final class Counters {
     final LongAdder slicesHeld = new LongAdder();
     final LongAdder slicesRefused = new LongAdder();
     final LongAdder slicesAcknowledged = new LongAdder();
+    final LongAdder slicesTimed = new LongAdder();
+    final LongAdder waitMicros = new LongAdder();
     final LongAdder resendsAnswered = new LongAdder();
     final LongAdder deliveredBytes = new LongAdder();
     final LongAdder diskReads = new LongAdder();
@@ -24,6 +26,8 @@ final class Counters {
         counters.put("clients.slices-held", slicesHeld.sum());
         counters.put("clients.slices-refused", slicesRefused.sum());
         counters.put("clients.slices-acknowledged", slicesAcknowledged.sum());
+        counters.put("clients.slices-timed", slicesTimed.sum());
+        counters.put("clients.wait-micros", waitMicros.sum());
         counters.put("clients.resends-answered", resendsAnswered.sum());
         counters.put("clients.delivered-bytes", deliveredBytes.sum());
         counters.put("clients.disk-reads", diskReads.sum());

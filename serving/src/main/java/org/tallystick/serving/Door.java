@@ -74,7 +74,7 @@ final class Door {
     Door(Shard shard, int shardCount, @Nullable Door main) {
         this.shard = shard;
         // Guests tend to arrive in the middle of trouble, and would take its delay for the usual one.
-        usualDelay = new UsualDelay(main == null ? null : main.usualDelay);
+        usualDelay = new UsualDelay(main == null ? null : main.usualDelay, shard.counters);
         int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
         ordinaryFloorBytes = shard.doorSizes.ordinaryFloorBytes() / parts;
         bulkFloorBytes = shard.doorSizes.bulkFloorBytes() / parts;

@@ -51,6 +51,8 @@ public final class Serving {
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
     private Turn turn = new Turn();
+    private long certifiedRecords;
+    private long latestBatchMillis;
 
     /** Makes one shard for each thread. {@code recovered} is what the replica starts from. */
     public Serving(
@@ -151,6 +153,16 @@ public final class Serving {
         return values;
     }
 
+    /** In all partitions, since this start. */
+    public long certifiedRecords() {
+        return certifiedRecords;
+    }
+
+    /** The time that its leader gave the batch that was certified last. */
+    public long latestBatchMillis() {
+        return latestBatchMillis;
+    }
+
     long connections() {
         return counters.connections.sum();
     }
@@ -167,6 +179,11 @@ public final class Serving {
         }
         if (hasNews) {
             host.onLiveTraffic(turn.slices, turn.sliceBytes);
+            if (turn.records > 0) {
+                certifiedRecords += turn.records;
+                latestBatchMillis =
+                        turn.announcements.getLast().batches.getLast().header().timeMillis();
+            }
             turn = new Turn();
         }
     }

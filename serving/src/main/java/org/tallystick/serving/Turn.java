@@ -30,6 +30,7 @@ final class Turn {
     int slices;
 
     long sliceBytes;
+    long records;
 
     void add(Announcement announcement) {
         int index = announcements.size();
@@ -48,6 +49,7 @@ final class Turn {
         sizeBytes += announcement.sizeBytes;
         for (Batch batch : announcement.batches) {
             slices += batch.slices().size();
+            records += batch.header().recordCount();
             sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
         }
     }

@@ -13,6 +13,7 @@ final class UsualDelay {
     private static final int BEYOND_DOUBT = 4;
 
     private final @Nullable UsualDelay ceiling;
+    private final Counters counters;
     private long intervalStartMicros;
     private long totalMicros;
     private int samples;
@@ -24,8 +25,9 @@ final class UsualDelay {
     private long lowestBeforeMicros = Long.MAX_VALUE;
 
     /** @param ceiling an estimate that this one may fall below but not exceed, because it rests on more */
-    UsualDelay(@Nullable UsualDelay ceiling) {
+    UsualDelay(@Nullable UsualDelay ceiling, Counters counters) {
         this.ceiling = ceiling;
+        this.counters = counters;
     }
 
     /** 0 until it is known. */
@@ -57,6 +59,8 @@ final class UsualDelay {
     }
 
     private void endInterval(long nowMicros) {
+        counters.slicesTimed.add(samples);
+        counters.waitMicros.add(totalMicros);
         long meanMicros = totalMicros / samples;
         endedAtMicros = nowMicros;
         latestMicros = meanMicros;

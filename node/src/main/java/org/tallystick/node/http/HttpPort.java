@@ -28,6 +28,11 @@ public final class HttpPort implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
     private static final int RETRY_SECONDS = 2;
 
+    /** A page may load this port's files and ask it questions, and nothing else. No text can become markup or script. */
+    private static final String CONTENT_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
+            + " connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'; trusted-types 'none'";
+
     /** The JDK's server takes its bounds from system properties only, and reads them once. */
     private static final Map<String, Integer> BOUNDS = Map.of(
             "jdk.httpserver.maxConnections", MAX_CONNECTIONS,
@@ -112,6 +117,8 @@ public final class HttpPort implements AutoCloseable {
             headers.set("Content-Type", response.contentType());
             headers.set("Cache-Control", "no-store");
             headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Content-Security-Policy", CONTENT_POLICY);
+            headers.set("Cross-Origin-Resource-Policy", "same-origin");
             headers.set("Allow", "GET, HEAD");
             boolean hasBody =
                     response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
@@ -128,7 +135,10 @@ public final class HttpPort implements AutoCloseable {
             return Response.text(405, "This port only answers GET and HEAD. Nothing was changed.");
         }
         try {
-            return routes.answer(exchange.getRequestURI());
+            boolean isLocal = Caller.isLocal(
+                    exchange.getRemoteAddress().getAddress(),
+                    exchange.getRequestHeaders().get("Host"));
+            return routes.answer(exchange.getRequestURI(), isLocal);
         } catch (RuntimeException e) {
             failures.warn("Answering an HTTP request failed, which is a bug. Messages are not affected.", e);
             return Response.text(500, "That failed. The node's log says why.");

@@ -137,6 +137,7 @@ public final class Founding {
                         .put("keys", JsonFile.relative(file, exchange.keyFile(member, group)))
                         .put("data", JsonFile.relative(file, exchange.dataFolder(member, group)))
                         .put("httpListen", FreePorts.next().toString())
+                        .put("console", "messages")
                         .put("diskMibPerSecond", Math.max(1, Keeping.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine)));
     }
 }

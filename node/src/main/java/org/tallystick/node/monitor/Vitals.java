@@ -72,7 +72,7 @@ public final class Vitals {
         });
     }
 
-    ReplicaStatus status() {
+    public ReplicaStatus status() {
         return last.status;
     }
 
@@ -90,7 +90,7 @@ public final class Vitals {
     }
 
     /** Empty if the node does its full part, so that another member's may be stopped. */
-    Optional<String> whyNotReady() {
+    public Optional<String> whyNotReady() {
         return whyUnhealthy().or(() -> whyNotReady(status()));
     }
 

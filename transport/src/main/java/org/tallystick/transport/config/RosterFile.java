@@ -80,12 +80,16 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         });
     }
 
-    /** It lists the founding members and groups, and then the proof of each change. */
     public void write(Path file) {
-        new RosterFile(roster.asFounded(), signatures).write(file, EpochProof.chainOf(roster));
+        JsonFile.write(file, toJson());
     }
 
-    private void write(Path file, List<EpochProof> chain) {
+    /** It lists the founding members and groups, and then the proof of each change. */
+    public ObjectNode toJson() {
+        return new RosterFile(roster.asFounded(), signatures).toJson(EpochProof.chainOf(roster));
+    }
+
+    private ObjectNode toJson(List<EpochProof> chain) {
         ObjectNode json = JsonFile.newObject()
                 .put("name", roster.name())
                 .put("exchange", roster.exchange().toString())
@@ -104,7 +108,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
             chain.forEach(
                     link -> changes.addObject().put("proof", HexFormat.of().formatHex(link.encode())));
         }
-        JsonFile.write(file, json);
+        return json;
     }
 
     private static RosterFile parse(Section in, boolean checksSignatures) {

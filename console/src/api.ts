@@ -1,0 +1,157 @@
+// What the node answers. These mirror the records in org.tallystick.node.console.
+
+import { useEffect, useState } from "preact/hooks";
+
+export interface Peer {
+  name: string;
+  address: string;
+  isHeard: boolean;
+  isShunned: boolean;
+  offences: number;
+  isProvenLiar: boolean;
+}
+
+export interface Leadership {
+  partitions: number[];
+  leaders: number[];
+  leaderless: number[];
+}
+
+export interface Second {
+  atMillis: number;
+  messages: number;
+  leaderChanges: number;
+  batchMedianMillis: number | null;
+  batchP99Millis: number | null;
+  clientMeanMillis: number | null;
+}
+
+export interface Overview {
+  exchange: string;
+  fingerprint: string;
+  epoch: number;
+  group: number;
+  groups: number;
+  self: number;
+  quorum: number;
+  nowMillis: number;
+  problem: string | null;
+  governanceHeight: number;
+  cases: number;
+  members: Peer[];
+  leadership: Leadership;
+  seconds: Second[];
+  counters: Record<string, number | undefined>;
+}
+
+export interface Topic {
+  name: string;
+  owner: string;
+  firstPartition: number;
+  partitions: number;
+  groups: number[];
+  retentionMillis: number;
+  retentionBytes: number;
+  publishers: string;
+  readers: string;
+  mayRead: boolean;
+}
+
+export interface Proposal {
+  number: number;
+  state: "OPEN" | "ENACTED" | "REJECTED" | "EXPIRED" | "FAILED";
+  proposer: string;
+  reason: string;
+  proposedAtMillis: number;
+  expiresAtMillis: number;
+  approvals: string[];
+  rejections: string[];
+  differences: { what: string; before: string | null; after: string | null }[];
+  objection: string | null;
+}
+
+export interface Governance {
+  height: number;
+  topics: Topic[];
+  proposals: Proposal[];
+  proposalCount: number;
+}
+
+export interface Link {
+  height: number;
+  firstOffset: number;
+  records: number;
+  bytes: number;
+  timeMillis: number;
+  hash: string;
+  parent: string;
+  certifiedAtHeight: number;
+  signers: number[];
+  members: string[];
+  /** `start` is in base64. */
+  messages: { offset: number; publisher: string; length: number; start: string | null }[];
+}
+
+export interface ChainPage {
+  height: number;
+  trimmedHeight: number;
+  batches: Link[];
+}
+
+export interface Case {
+  id: string;
+  charge: string;
+}
+
+const PATIENCE_MILLIS = 5000;
+
+export async function ask(path: string): Promise<Response> {
+  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) }).catch(() => {
+    throw new Error("The node does not answer.");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/** Runs a task again and again, never two at once, and not while the tab is hidden. Returns what stops it. */
+export function repeat(gapMillis: number, task: () => Promise<void>): () => void {
+  let isStopped = false;
+  const run = async () => {
+    if (isStopped) return;
+    if (!document.hidden) await task();
+    setTimeout(run, gapMillis);
+  };
+  void run();
+  return () => (isStopped = true);
+}
+
+/** Keeps asking for one path, and at once if `version` changes. An answer that fails hides the one before. */
+export function usePolled<T>(path: string, gapMillis: number, version?: unknown): { value?: T; error?: string } {
+  const [state, setState] = useState<{ path?: string; value?: T; error?: string }>({});
+  useEffect(() => {
+    let isWanted = true;
+    const stop = repeat(gapMillis, async () => {
+      const answer = await ask(path)
+        .then(async (response) => ({ value: (await response.json()) as T }))
+        .catch((error: Error) => ({ error: error.message }));
+      if (isWanted) setState({ path, ...answer });
+    });
+    return () => {
+      isWanted = false;
+      stop();
+    };
+  }, [path, gapMillis, version]);
+  return state.path === path ? state : {};
+}
+
+export function topicOf(topics: Topic[], partition: number): Topic | undefined {
+  return topics.find(
+    (topic) => topic.firstPartition <= partition && partition < topic.firstPartition + topic.partitions,
+  );
+}
+
+export function partitionName(topics: Topic[], partition: number): string {
+  const topic = topicOf(topics, partition);
+  if (topic) return `${topic.name} / ${partition - topic.firstPartition}`;
+  return partition === 0 ? "The governance log" : `Partition ${partition}`;
+}

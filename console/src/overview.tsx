@@ -1,0 +1,144 @@
+// The first page: is it working, how fast, and who carries it.
+
+import type { Peer, Second, Topic } from "./api.js";
+import { bytes, colourOf, count, duration, short, whole } from "./format.js";
+import { Band, bandsOf } from "./leader-map.js";
+import type { Live } from "./live.js";
+import { Plot } from "./plot.js";
+
+type Tone = "good" | "warn" | "bad" | "";
+
+function healthOf(peer: Peer, isSelf: boolean, live: Live): [string, Tone] {
+  if (peer.isProvenLiar) return [peer.isHeard ? "proven to have lied" : "has lied, and is silent", "bad"];
+  if (!peer.isHeard) return ["silent", "bad"];
+  if (peer.offences > 0) return [count(peer.offences, "bad message"), "warn"];
+  if (isSelf && live.problem) return ["not ready", "warn"];
+  return peer.isShunned ? ["may not lead", "warn"] : ["healthy", "good"];
+}
+
+function Figure(props: { name: string; value: string; note: string; tone?: Tone }) {
+  return (
+    <div class="card figure">
+      <h2>{props.name}</h2>
+      <strong class={props.tone}>{props.value}</strong>
+      <span class="faint">{props.note}</span>
+    </div>
+  );
+}
+
+function Figures({ live }: { live: Live }) {
+  const { members, quorum, counters, leadership } = live;
+  const heard = members.filter((member) => member.isHeard).length;
+  const spare = heard - quorum;
+  const sum = (seconds: Second[], of: (second: Second) => number) => seconds.reduce((sum, it) => sum + of(it), 0);
+  const latest = live.seconds.slice(-3);
+  const timed = latest.findLast((second) => second.batchP99Millis !== null);
+  const changes = Math.round(sum(live.seconds.slice(-10), (second) => second.leaderChanges));
+  const leaderless = leadership.leaderless.length;
+  return (
+    <div class="figures">
+      <Figure
+        name="Members heard"
+        value={`${heard} of ${members.length}`}
+        note={spare < 0 ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
+        tone={spare < 0 ? "bad" : heard < members.length ? "warn" : "good"}
+      />
+      <Figure
+        name="Messages a second"
+        value={whole(sum(latest, (second) => second.messages) / (latest.length || 1))}
+        note={`certified in ${count(leadership.partitions.length, "partition")}`}
+      />
+      <Figure
+        name="Time to certify, p99"
+        value={timed ? duration(timed.batchP99Millis!) : "–"}
+        note={timed ? `median ${duration(timed.batchMedianMillis!)}` : "no traffic"}
+      />
+      <Figure
+        name="Leader changes in 10 s"
+        value={whole(changes)}
+        note={leaderless ? `${whole(leaderless)} waiting for a leader` : "none waiting for a leader"}
+        tone={leaderless ? "bad" : changes ? "warn" : ""}
+      />
+      <Figure
+        name="Clients of this node"
+        value={whole(counters["clients.connections"] ?? 0)}
+        note={`${bytes(counters["disk.free-bytes"] ?? 0)} of disk free`}
+        tone={counters["disk.refusing"] ? "bad" : ""}
+      />
+    </div>
+  );
+}
+
+function Members({ live, topics }: { live: Live; topics: Topic[] }) {
+  const bands = bandsOf(live);
+  const led = live.members.map(() => 0);
+  for (const leader of live.leadership.leaders) led[leader]!++;
+  return (
+    <section class="card">
+      <h2 class="with-legend">
+        Members, and who leads each partition
+        <span class="legend">
+          <span>One square a partition, beside its usual leader, in the colour of its present one</span>
+          <span>
+            <i class="swatch changed" /> just changed
+          </span>
+          <span>
+            <i class="swatch leaderless" /> waits for a leader
+          </span>
+          <span>
+            <i class="swatch asleep" /> idle, leader silent
+          </span>
+        </span>
+      </h2>
+      {live.members.map((peer, member) => {
+        const [health, tone] = healthOf(peer, member === live.self, live);
+        return (
+          <div class="member" data-member={peer.name}>
+            <div title={peer.address}>
+              <i class="swatch" style={{ background: colourOf(member) }} /> <b>{peer.name}</b>
+              {member === live.self && <span class="faint"> this node</span>}
+              <div>
+                <span class={`pill ${tone}`}>{health}</span> <span class="faint">leads {whole(led[member]!)}</span>
+              </div>
+            </div>
+            <Band cells={bands[member]!} most={Math.max(...bands.map((band) => band.length))} {...{ live, topics }} />
+          </div>
+        );
+      })}
+    </section>
+  );
+}
+
+export function OverviewPage({ live, topics }: { live: Live; topics: Topic[] }) {
+  const { seconds } = live;
+  return (
+    <>
+      <Figures live={live} />
+      <div class="plots">
+        <Plot
+          title="Messages certified a second"
+          seconds={seconds}
+          format={short}
+          lines={[{ name: "messages", colour: "#2fc6a4", field: "messages" }]}
+        />
+        <Plot
+          title="Time to certify"
+          seconds={seconds}
+          format={duration}
+          lines={[
+            { name: "p99", colour: "#a98bfa", field: "batchP99Millis" },
+            { name: "median", colour: "#4c9aff", field: "batchMedianMillis" },
+            { name: "own clients' mean", colour: "#f083c2", field: "clientMeanMillis" },
+          ]}
+        />
+        <Plot
+          title="Leader changes a second"
+          seconds={seconds}
+          format={short}
+          lines={[{ name: "changes", colour: "#e9b949", field: "leaderChanges" }]}
+        />
+      </div>
+      <Members live={live} topics={topics} />
+    </>
+  );
+}

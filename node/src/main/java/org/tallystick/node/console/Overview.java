@@ -1,0 +1,70 @@
+package org.tallystick.node.console;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Leadership;
+import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.monitor.Vitals;
+
+/** What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders. */
+record Overview(
+        String exchange,
+        String fingerprint,
+        int epoch,
+        int group,
+        int groups,
+        int self,
+        int quorum,
+        long nowMillis,
+        @Nullable String problem,
+        long governanceHeight,
+        int cases,
+        List<Peer> members,
+        Leadership leadership,
+        List<Pulse.Second> seconds,
+        Map<String, Long> counters) {
+
+    /** @param offences its forged or malformed messages to this node, and its rival proposals */
+    record Peer(String name, String address, boolean isHeard, boolean isShunned, long offences, boolean isProvenLiar) {}
+
+    static Overview of(
+            Seat seat,
+            Roster roster,
+            Vitals vitals,
+            int cases,
+            Leadership leadership,
+            List<Pulse.Second> seconds,
+            Map<String, Long> counters) {
+        ReplicaStatus status = vitals.status();
+        List<Peer> members = IntStream.range(0, seat.size())
+                .mapToObj(member -> new Peer(
+                        roster.memberName(member),
+                        roster.group(seat.groupId()).node(member).peerAddress().toString(),
+                        member == seat.member() || status.alive().get(member),
+                        counters.getOrDefault("peers.shunned." + member, 0L) > 0,
+                        counters.getOrDefault("peers.messages-rejected." + member, 0L)
+                                + counters.getOrDefault("peers.equivocations." + member, 0L),
+                        counters.getOrDefault("evidence.cases." + member, 0L) > 0))
+                .toList();
+        return new Overview(
+                roster.name(),
+                roster.exchange().toString(),
+                roster.epoch(),
+                seat.groupId(),
+                roster.groups().size(),
+                seat.member(),
+                seat.quorum(),
+                System.currentTimeMillis(),
+                vitals.whyNotReady().orElse(null),
+                status.governanceHeight(),
+                cases,
+                members,
+                leadership,
+                seconds,
+                counters);
+    }
+}

@@ -1,0 +1,110 @@
+package org.tallystick.node.local;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.console.Disclosure;
+
+/**
+ * One fixed address for the consoles of a local exchange. It passes each connection to the first node that takes it, so
+ * the console stays up whichever nodes are killed.
+ */
+public final class ConsolePort implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 32;
+    private static final int CONNECT_MILLIS = 1000;
+
+    private final ServerSocket listener;
+    private final List<Address> nodes;
+    private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+
+    private ConsolePort(ServerSocket listener, List<Address> nodes) {
+        this.listener = listener;
+        this.nodes = nodes;
+    }
+
+    /** Listens on 127.0.0.1, at a free port if the one wanted is taken. */
+    public static ConsolePort open(ExchangeFolder folder, int wantedPort) throws IOException {
+        List<Address> nodes = IntStream.range(0, folder.size())
+                .mapToObj(member -> NodeConfig.read(folder.configFile(member)))
+                .filter(config -> config.console() != Disclosure.OFF)
+                .flatMap(config -> Stream.ofNullable(config.httpListen()))
+                .toList();
+        var port = new ConsolePort(listen(wantedPort), nodes);
+        Thread.ofVirtual().name("console").start(port::acceptAll);
+        return port;
+    }
+
+    public int port() {
+        return listener.getLocalPort();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private static ServerSocket listen(int wantedPort) throws IOException {
+        InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
+        try {
+            return new ServerSocket(wantedPort, MAX_CONNECTIONS, loopback);
+        } catch (IOException taken) {
+            return new ServerSocket(0, MAX_CONNECTIONS, loopback);
+        }
+    }
+
+    private void acceptAll() {
+        while (!listener.isClosed()) {
+            room.acquireUninterruptibly();
+            try {
+                Socket browser = listener.accept();
+                Thread.ofVirtual().start(() -> serve(browser));
+            } catch (IOException e) {
+                room.release();
+            }
+        }
+    }
+
+    private void serve(Socket browser) {
+        try (browser;
+                Socket node = firstThatAnswers()) {
+            Thread.ofVirtual().start(() -> copy(browser, node));
+            copy(node, browser);
+        } catch (IOException e) {
+            // The page says that it gets no answer, and asks again.
+        } finally {
+            room.release();
+        }
+    }
+
+    private Socket firstThatAnswers() throws IOException {
+        for (Address address : nodes) {
+            var socket = new Socket();
+            try {
+                socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
+                return socket;
+            } catch (IOException down) {
+                socket.close();
+            }
+        }
+        throw new IOException("No node is running.");
+    }
+
+    /** When either side ends, both are closed. */
+    private static void copy(Socket from, Socket to) {
+        try (from;
+                to) {
+            to.setTcpNoDelay(true);
+            from.getInputStream().transferTo(to.getOutputStream());
+        } catch (IOException e) {
+            // As above.
+        }
+    }
+}

@@ -1,0 +1,151 @@
+// One partition's log in a forged exchange.
+
+import { signedBytes } from "../src/signature.js";
+import { Domain, H, leafHash, rootOf } from "../src/tree.js";
+import { type Bytes, concat, u16, u32, u8 } from "../src/wire.js";
+import { Signer } from "./crafted.js";
+import { AGREEMENT_KEY, type ForgedExchange, type Leaf, list, sized, u64, upTo } from "./forged-exchange.js";
+
+export const NOW_MILLIS = 1_800_000_000_000n;
+
+export class ForgedLog {
+  /** The last batch. */
+  head: Leaf;
+  private nextOffset: bigint;
+  private timeMillis = NOW_MILLIS;
+
+  constructor(
+    private readonly exchange: ForgedExchange,
+    readonly group: number,
+    readonly partition: number,
+    private readonly epoch: number,
+    height = BigInt(exchange.dice.pick([0, 0, 1, 6, 40_000])),
+  ) {
+    const start = H(Domain.chainStart, exchange.hash, u32(partition));
+    this.head = {
+      partition,
+      view: BigInt(exchange.dice.below(30)),
+      height,
+      hash: height ? exchange.dice.bytes(32) : start,
+    };
+    this.nextOffset = 3n * height;
+  }
+
+  /** Appends a header. */
+  header(recordCount: number, sliceCount: number, slicesRoot: Bytes): Bytes {
+    const { flaws, dice, beganAt } = this.exchange;
+    const height = flaws.u64("height", this.head.height + 1n);
+    const firstOffset = flaws.u64("first offset", this.nextOffset);
+    const records = flaws.u32("record count", recordCount);
+    const partition = flaws.u32("header's partition", this.partition);
+    this.timeMillis = flaws.u64("time", this.timeMillis + BigInt(dice.below(2)));
+    const header = concat(
+      u16(flaws.small("header's group", this.group, 65535)),
+      u32(flaws.u32("header's epoch", this.epoch)),
+      u32(partition),
+      u64(height),
+      u64(firstOffset),
+      u32(records),
+      u16(flaws.small("slice count", sliceCount, 4097)),
+      u64(this.timeMillis),
+      u64(flaws.u64("governance height", beganAt[this.epoch]!)),
+      flaws.hash("slices' root", slicesRoot),
+      flaws.hash("parent", this.head.hash),
+    );
+    this.head = { ...this.head, partition, height, hash: H(Domain.header, header) };
+    this.nextOffset = firstOffset + BigInt(records);
+    return header;
+  }
+
+  headers(count: number): Bytes[] {
+    return upTo(count).map(() => this.header(2, 1, this.exchange.dice.bytes(32)));
+  }
+
+  signedSlice(count: number, recordsRoot: Bytes) {
+    const { exchange } = this;
+    const { flaws, dice } = exchange;
+    const app = Signer.named("app");
+    const craftedKey = flaws.at("crafted app key") ? app.craftKey(dice) : undefined;
+    const start = concat(
+      u8(flaws.small("app's member", dice.below(exchange.seats), exchange.seats, 31, 255)),
+      exchange.name("app's name", "desk"),
+      craftedKey ?? app.key,
+      AGREEMENT_KEY,
+      u32(flaws.u32("instance", 1)),
+      u32(flaws.u32("slice's partition", this.partition)),
+      u64(flaws.u64("session", 7n)),
+      u64(flaws.u64("first sequence", 5n)),
+    );
+    const header = concat(start, u16(flaws.small("slice's count", count)), recordsRoot);
+    const request = exchange.path("request", () => leafHash(header));
+    const signature = craftedKey
+      ? app.craftSignature(dice, signedBytes("request", exchange.hash, u16(request.size), request.root), craftedKey)
+      : exchange.sign(app, "request", u16(request.size), request.root);
+    const authorship = concat(request.encoded, signature);
+    return { start, header, authorship, digest: H(Domain.slice, header, authorship) };
+  }
+
+  /** Appends a batch, of one slice for each list of records. */
+  batch(recordsBySlice: Bytes[][]): Bytes {
+    let before = 0;
+    const slices = recordsBySlice.map((records) => {
+      const root = records.length ? rootOf(records.map((record) => leafHash(record))) : new Uint8Array(32);
+      const { start, authorship, digest } = this.signedSlice(records.length, root);
+      const leaf = leafHash(u32(this.exchange.flaws.u32("records before", before)), digest);
+      before += records.length;
+      return { leaf, encoded: concat(start, authorship, sized(concat(...records.map(sized)))) };
+    });
+    const header = this.header(before, slices.length, rootOf(slices.map((slice) => slice.leaf)));
+    return concat(header, ...slices.map((slice) => slice.encoded));
+  }
+
+  /** Appends a checkpoint. */
+  checkpoint(historyRoot: Bytes): { header: Bytes; checkpoint: Bytes } {
+    const { flaws, dice } = this.exchange;
+    const snapshot = (which: string) =>
+      concat(
+        u32(flaws.u32(`${which}'s partition`, this.partition)),
+        u64(flaws.u64(`${which}'s height`, this.head.height)),
+        u64(flaws.u64(`${which}'s offset`, this.nextOffset)),
+        u64(flaws.u64(`${which}'s time`, this.timeMillis)),
+        u64(flaws.u64(`${which}'s governance height`, 0n)),
+        flaws.hash(`${which}'s hash`, this.head.hash),
+        u64(flaws.u64(`${which}'s bytes`, 1000n)),
+        historyRoot,
+        u32(flaws.small(`${which}'s publishers`, 1, 40_000, 40_001, 2 ** 31)),
+        dice.bytes(32),
+      );
+    const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
+    const checkpoint = concat(snapshot("here"), snapshot("trim point"), retention(1000n), retention(1024n));
+    return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };
+  }
+
+  /** For the last batch. */
+  certificate(isAnchored: boolean): Bytes {
+    const { exchange } = this;
+    const phase = exchange.flaws.either("certificate's phase", 2, 0, 1, 4);
+    const votes = exchange.votes(phase, this.head, this.group, exchange.signers("attesters"), this.epoch, isAnchored);
+    return isAnchored ? concat(votes, this.anchor()) : votes;
+  }
+
+  private anchor(): Bytes {
+    const { exchange, head } = this;
+    const { flaws, dice } = exchange;
+    const later = new ForgedLog(
+      exchange,
+      flaws.small("anchor's group", this.group),
+      flaws.small("anchor's partition", this.partition),
+      flaws.either("anchor's epoch", exchange.epoch, 0, this.epoch),
+      head.height + BigInt(dice.pick([0, 1, 9, 2 ** 40])),
+    );
+    later.head.view = flaws.u64("anchor's view", head.view);
+    const index = flaws.u64("history's index", head.height - 1n);
+    const size = flaws.u64("history's size", later.head.height);
+    const { siblings, root } = exchange.climb(head.hash, index, size);
+    const { header, checkpoint } = later.checkpoint(flaws.hash("history's root", root));
+    const headers = list([header, ...later.headers(dice.below(2))]);
+    // Once is enough, and every time would never end.
+    const isAnchoredAgain = flaws.at("anchor on an anchor") && dice.oneIn(2);
+    return concat(u64(index), u64(size), siblings, checkpoint, headers, later.certificate(isAnchoredAgain));
+  }
+}

@@ -1,0 +1,130 @@
+// Roster changes and charters of a forged exchange.
+
+import { Domain, H } from "../src/tree.js";
+import { type Bytes, concat, text, u16, u32, u8 } from "../src/wire.js";
+import { Signer } from "./crafted.js";
+import { type ForgedExchange, FOUNDING_GROUPS, list, u64, upTo } from "./forged-exchange.js";
+import { ForgedLog, NOW_MILLIS } from "./forged-log.js";
+
+const EDGES = [
+  0x1f, 0x20, 0x7e, 0x7f, 0x9f, 0xa0, 0xad, 0x61c, 0x1fff, 0x2000, 0x206f, 0x2070, 0xd7ff, 0xe000, 0x1f600,
+];
+const ODD_REASONS = ["", "語".repeat(500), "a".repeat(501), "a\n", ...EDGES.map((code) => String.fromCodePoint(code))];
+
+/** A change of one seat, and what makes it in the exchange. */
+function seatChange(exchange: ForgedExchange) {
+  const { dice, flaws, holders, nodes } = exchange;
+  const epoch = exchange.epoch + 1;
+  const member = dice.below(exchange.seats);
+  const present = holders[member]!;
+  const usedKeys = [
+    ...holders.map((it) => it.authority),
+    ...nodes.flatMap((it) => it[member]!.map((key) => key.signer)),
+  ];
+  const newKey = (role: string) =>
+    flaws.either(
+      `${role} key`,
+      Signer.named(`${role} ${epoch}`),
+      Signer.named("twice"),
+      Signer.named("m0"),
+      ...usedKeys,
+    );
+  const isNewHolder = dice.oneIn(3);
+  const holder = {
+    name: flaws.either("holder", isNewHolder ? `new${epoch}` : present.name, "m0", "m1", "new1", "other"),
+    authority: isNewHolder || dice.oneIn(3) ? newKey("authority") : present.authority,
+  };
+  const groups = dice.some(dice.pick([0, 1, 2, 3, 3, 3]), FOUNDING_GROUPS + 1);
+  const listed = flaws.either("groups", groups, groups.toReversed(), [0, 0], [...groups, 9]).map((group) => {
+    const now = nodes[group]?.[member]![0]!.signer;
+    return { group, signer: now && dice.oneIn(8) ? now : newKey(`group ${group}`) };
+  });
+  const encoded = concat(
+    u32(flaws.u32("change's epoch", epoch)),
+    u8(flaws.small("seat", member, exchange.seats, 255)),
+    exchange.name("holder's name", holder.name),
+    flaws.at("crafted authority key") ? holder.authority.craftKey(dice) : holder.authority.key,
+    u8(flaws.either("keeps credentials", isNewHolder ? 0 : dice.below(2), 1, 2)),
+    list(listed.map(({ group, signer }) => concat(u16(group), exchange.node(signer)))),
+  );
+  const apply = (height: bigint) => {
+    holders[member] = holder;
+    for (const { group, signer } of listed) {
+      const keys = nodes[group]?.[member];
+      if (keys && keys[0]!.signer !== signer) keys.unshift({ signer, since: epoch });
+    }
+    exchange.beganAt.push(height);
+  };
+  return { encoded, apply };
+}
+
+function epochProof(exchange: ForgedExchange): Bytes {
+  const { dice, flaws, holders } = exchange;
+  const change = seatChange(exchange);
+  const motion = concat(
+    u8(flaws.small("proposer", 0, exchange.seats, 255)),
+    dice.bytes(8),
+    u64(flaws.u64("expiry", NOW_MILLIS + 1n)),
+    text(flaws.either("reason", "it is time", ...ODD_REASONS)),
+    u32(flaws.small("number of changes", 1)),
+    u8(flaws.small("kind of change", 32)),
+    change.encoded,
+  );
+  const approvals = exchange.signers("approvers").map((member) => {
+    const body = concat(flaws.hash("motion", H(Domain.motion, motion)), u8(member), u8(flaws.small("approves", 1)));
+    const { authority } = holders[member % exchange.seats]!;
+    const signer = flaws.either("approver's key", authority, Signer.named(`m${member}`));
+    return concat(u8(flaws.small("kind of vote", 4)), body, exchange.sign(signer, "vote", body));
+  });
+  const rest = flaws.either("enactment's end", new Uint8Array(), u8(0));
+  const enactment = concat(u8(flaws.small("kind of record", 32)), motion, list(approvals), rest);
+  const log = new ForgedLog(
+    exchange,
+    flaws.small("governance group", 0),
+    flaws.small("governance partition", 0),
+    flaws.either("enacting epoch", exchange.epoch, 0),
+    flaws.either("enacting height", 10n * BigInt(exchange.epoch + 1), 0n, exchange.beganAt.at(-1)! - 1n),
+  );
+  const batch = log.batch(flaws.either("company", [[enactment]], [[enactment, rest]], [[enactment], [enactment]]));
+  const height = log.head.height;
+  const proof = concat(
+    u32(flaws.u32("proof's epoch", exchange.epoch + 1)),
+    batch,
+    log.certificate(flaws.at("anchored change")),
+  );
+  change.apply(height);
+  return proof;
+}
+
+function charter(exchange: ForgedExchange, group: number, holders: ForgedExchange["holders"]): Bytes {
+  const { flaws, seats } = exchange;
+  const first = (member: number) => exchange.nodes[FOUNDING_GROUPS]![member]?.at(-1)!.signer ?? Signer.named("extra");
+  const nodes = upTo(flaws.small("charter's nodes", seats)).map((member) =>
+    exchange.node(flaws.either("charter's key", first(member), first(0), Signer.named("node 0 0"))),
+  );
+  const body = concat(u16(flaws.small("charter's group", group)), list(nodes));
+  const signatures = upTo(flaws.small("charter's signatures", seats)).map((member) => {
+    const { authority } = flaws.either("charter's epoch", holders, exchange.holders)[member % seats]!;
+    return exchange.sign(authority, "charter", body);
+  });
+  return concat(body, list(signatures));
+}
+
+/** Makes some changes in the exchange, and gives their proofs, and a charter if the group needs one. */
+export function forgeSetting(exchange: ForgedExchange, group: number) {
+  const { dice, flaws } = exchange;
+  const holdersByEpoch = [[...exchange.holders]];
+  const proofs = upTo(dice.pick([0, 0, 1, 1, 2, 3])).map(() => {
+    const proof = epochProof(exchange);
+    holdersByEpoch.push([...exchange.holders]);
+    return proof;
+  });
+  const changes = flaws.either("changes", proofs, proofs.slice(1), proofs.slice(0, -1), proofs.toReversed(), [
+    ...proofs,
+    ...proofs,
+  ]);
+  const hasCharter = group >= FOUNDING_GROUPS !== flaws.at("charter or none");
+  const itsCharter = hasCharter ? charter(exchange, group, dice.pick(holdersByEpoch)) : undefined;
+  const encoded = concat(list(changes), ...(itsCharter ? [u8(1), itsCharter] : [u8(0)]));
+  return { changes, charter: itsCharter, encoded };
+}
