@@ -63,7 +63,7 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
     return (
       <article class="verdict bad">
         {heading("✗ Not valid")}
-        <p>It proves nothing under this roster: {verdict.reason}.</p>
+        <p>It is damaged, forged or of another exchange, and proves nothing: {verdict.reason}.</p>
       </article>
     );
   }

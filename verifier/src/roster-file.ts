@@ -55,6 +55,11 @@ export function exchangeHash(name: string, members: Member[], groups: Keys[][]):
   );
 }
 
+/** A comment runs from `//`, outside a string, to the end of its line. */
+function withoutComments(file: string): string {
+  return file.replace(/("[^"\\]*(?:\\.[^"\\]*)*")|\/\/.*/g, (_, string?: string) => string ?? "");
+}
+
 const areDistinct = (values: string[]) => new Set(values).size === values.length;
 
 /**
@@ -65,7 +70,7 @@ const areDistinct = (values: string[]) => new Set(values).size === values.length
 export function readRoster(file: string): Roster {
   let json: unknown;
   try {
-    json = JSON.parse(file);
+    json = JSON.parse(withoutComments(file));
   } catch {
     throw new Invalid("it is not JSON");
   }

@@ -8,6 +8,7 @@ import { type Bytes, concat, hex, same, text } from "./wire.js";
 const Point = ed25519.Point;
 const L = Point.Fn.ORDER;
 const MOST_KEYS_KEPT = 256;
+const MOST_SIGNATURES_KEPT = 16_384;
 const USES_THAT_PAY_FOR_A_TABLE = 16;
 
 interface KnownKey {
@@ -37,14 +38,27 @@ function pointOf(key: Bytes): KnownKey["point"] {
   return known.point;
 }
 
-/** The library's own `verify` uses the cofactored equation, and so accepts keys and Rs of mixed order. */
+/** Every file of an exchange carries the same roster changes and charter, and neighbours share their envelopes. */
+const rightSignatures = new Set<string>();
+
 export function verifyEd25519(key: Bytes, message: Bytes, signature: Bytes): boolean {
   if (key.length !== 32 || signature.length !== 64) return false;
+  const challenge = sha512(concat(signature.subarray(0, 32), key, message));
+  // The challenge is a hash of R, the key and the message, so with S it stands for all that is checked.
+  const id = hex(concat(challenge, signature.subarray(32)));
+  if (rightSignatures.has(id)) return true;
+  if (!equationHolds(key, bytesToNumberLE(challenge) % L, signature)) return false;
+  if (rightSignatures.size === MOST_SIGNATURES_KEPT) rightSignatures.clear();
+  rightSignatures.add(id);
+  return true;
+}
+
+/** The library's own `verify` uses the cofactored equation, and so accepts keys and Rs of mixed order. */
+function equationHolds(key: Bytes, k: bigint, signature: Bytes): boolean {
   const encodedR = signature.subarray(0, 32);
   const S = bytesToNumberLE(signature.subarray(32));
   const A = pointOf(key);
   if (!A || S >= L) return false;
-  const k = bytesToNumberLE(sha512(concat(encodedR, key, message))) % L;
   // B and A are in the subgroup of order L, so this is too, and its encoding is canonical. R need not be decoded.
   const R = Point.BASE.multiplyUnsafe(S).subtract(A.multiplyUnsafe(k));
   return !R.is0() && same(R.toBytes(), encodedR);

@@ -3,6 +3,10 @@ package org.tallystick.acceptance.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +52,7 @@ class DevAndDemoTest {
                     start("subscribe cargo --from-beginning --max 2").finish().succeeded();
             assertThat(stale.lines()).containsExactly("before", "after");
             assertThat(stale.err()).contains("possibly stale");
+            assertThat(askConsole(dev)).contains("\"exchange\":\"tidewater\"");
 
             try (TallyProcess _ = start("node exchange/south-port/node.json")) {
                 start("publish cargo --timeout 120")
@@ -57,6 +62,18 @@ class DevAndDemoTest {
                 reader.awaitOutput("back again");
             }
             dev.stop().succeeded();
+        }
+    }
+
+    private static String askConsole(TallyProcess dev) {
+        var address =
+                Pattern.compile("The console is at (http://127.0.0.1:\\d+/)").matcher(dev.errorOutput());
+        assertThat(address.find()).isTrue();
+        try (InputStream in =
+                URI.create(address.group(1) + "console/overview").toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -8,7 +8,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +25,7 @@ class HttpPortTest {
             new Routes()
                     .get("/hello", _ -> Response.text(200, "hello"))
                     .get("/files/", uri -> Response.text(200, "file " + uri.getPath()))
+                    .getLocally("/private", _ -> Response.text(200, "for the operator"))
                     .get("/files/bug", _ -> {
                         throw new IllegalStateException("a secret");
                     }));
@@ -44,6 +47,36 @@ class HttpPortTest {
         assertThat(send("GET /files/bug", "")).contains(" 500 ").doesNotContain("secret");
         assertThat(send("GET /hello", "Large: " + "x".repeat(20_000) + "\r\n")).isEmpty();
         assertThat(send("GET /" + "x".repeat(20_000), "")).isEmpty();
+    }
+
+    @Test
+    void aLocalRouteRefusesOtherMachinesAndOtherSitesNames() throws Exception {
+        port.start();
+        awaitService();
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+
+        for (String host : List.of("localhost", "LOCALHOST:8080", "127.0.0.1:9", "[::1]:7300")) {
+            assertThat(askForPrivate("Host: " + host + "\r\n")).contains("for the operator", "default-src 'none'");
+        }
+        for (String host :
+                List.of("evil.test", "localhost.evil.test", "127.0.0.1.evil.test:80", "localhost@evil.test")) {
+            assertThat(askForPrivate("Host: " + host + "\r\n"))
+                    .contains(" 403 ")
+                    .doesNotContain("for the operator");
+        }
+        assertThat(askForPrivate("")).doesNotContain("for the operator");
+        assertThat(askForPrivate("Host: localhost\r\nHost: evil.test\r\n")).doesNotContain("for the operator");
+        assertThat(Caller.isLocal(loopback, List.of("localhost"))).isTrue();
+        assertThat(Caller.isLocal(InetAddress.ofLiteral("192.0.2.1"), List.of("localhost")))
+                .isFalse();
+    }
+
+    private String askForPrivate(String headers) throws IOException {
+        try (var socket = new Socket(address.host(), address.port())) {
+            String request = "GET /private HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     @Test

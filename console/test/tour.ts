@@ -1,0 +1,212 @@
+// An operator's visit to the console. ConsoleTest runs it, and provides the exchange that Harbour.java describes.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { pathToFileURL } from "node:url";
+import { isDeepStrictEqual } from "node:util";
+import type { Page } from "playwright-core";
+import type { Governance } from "../src/api.js";
+import { colourOf } from "../src/format.js";
+import { coloursOf, drop, launch, misdeeds, open, ROOT, sees, until } from "./browser.js";
+
+type Setting = "CONSOLE" | "INSURERS_CONSOLE" | "FINGERPRINT" | "SECRET" | "FOLDER" | "SCREENSHOTS";
+const { CONSOLE, INSURERS_CONSOLE, FINGERPRINT, SECRET, FOLDER, SCREENSHOTS } = process.env as Record<Setting, string>;
+
+const HOSTILE_AS_SHOWN =
+  "<img src=//evil.test/x onerror=alert(1)></bdi><script>alert(2)</script>⟨U+202E⟩⟨U+001B⟩[2J⟨LF⟩";
+const MEMBER_COLOURS = [0, 1, 2, 3, 4, 5, 6].map(colourOf);
+const receipt = readFileSync(join(FOLDER, "hostile.receipt"));
+const vector = (name: string) => readFileSync(join(ROOT, "docs/vectors", name));
+
+async function please(deed: string): Promise<void> {
+  console.log(deed);
+  await once(process.stdin, "data");
+}
+
+const photograph = (page: Page, name: string) => page.screenshot({ path: join(SCREENSHOTS, name + ".png") });
+const goTo = (page: Page, tab: string) => page.locator("nav a", { hasText: tab }).click();
+const row = (member: string) => `[data-member="${member}"]`;
+
+async function openChain(page: Page, topic: string): Promise<void> {
+  await goTo(page, "topics");
+  await page.getByRole("link", { name: topic, exact: true }).click();
+  await page.locator(".band canvas[width]").click({ position: { x: 3, y: 3 } });
+}
+
+async function chainOf(address: string, name: string): Promise<Response> {
+  const { topics } = (await (await fetch(address + "console/governance")).json()) as Governance;
+  return fetch(`${address}console/chain?partition=${topics.find((topic) => topic.name === name)!.firstPartition}`);
+}
+
+async function itShowsALiveExchange(page: Page) {
+  await sees(page, /second[1-9][\d,]*certified in 6,003 partitions/, ".figure");
+  await sees(page, /median \d/, ".figure");
+  await until("all were healthy", async () => (await page.locator(".member .pill.good").count()) === 7);
+  await until("the plot had a line", async () => (await coloursOf(page, ".plot canvas >> nth=0")).includes("#2fc6a4"));
+  assert.ok((await page.locator("*").count()) < 500, "the document grows with the partitions");
+}
+
+async function payloadsAreOnlyText(page: Page) {
+  await openChain(page, "notices");
+  await sees(page, HOSTILE_AS_SHOWN, ".payload");
+  await sees(page, "hex ff 00 01", ".payload");
+  await sees(page, "KiB in all", ".message");
+  assert.equal(await page.locator("main img, main script").count(), 0);
+  assert.ok((await page.locator(".chain li").first().locator(".signed").count()) >= 5, "a quorum is not shown");
+  await photograph(page, "chain");
+}
+
+async function accessRulesHold(page: Page) {
+  await openChain(page, "insurer.reserves");
+  await sees(page, "may not read this partition");
+  assert.equal((await chainOf(CONSOLE, "insurer.reserves")).status, 403);
+
+  // The insurer may read it, but its node has the default setting, which shows no contents.
+  const insurers = await open(browser, INSURERS_CONSOLE);
+  await openChain(insurers, "insurer.reserves");
+  await sees(insurers, "insurer/actuary", ".message");
+  assert.ok(!(await insurers.content()).includes(SECRET));
+  assert.equal(
+    (await (await chainOf(INSURERS_CONSOLE, "insurer.reserves")).json()).batches.at(-1).messages[0].start,
+    null,
+  );
+  await insurers.close();
+
+  await goTo(page, "topics");
+  await sees(page, "closed to this console", "tr");
+  await photograph(page, "topics");
+  await goTo(page, "governance");
+  await sees(page, /open.*<b>Notices<\/b> are confidential.*1 of the 5 approvals/, ".proposal");
+  await photograph(page, "governance");
+  await openChain(page, "notices");
+  await sees(page, HOSTILE_AS_SHOWN, ".payload");
+  await please("pass the proposal");
+  await sees(page, "may not read this partition");
+  assert.equal(await page.locator(".payload").count(), 0);
+  await goTo(page, "governance");
+  await sees(page, /enacted.*Notices/, ".proposal");
+}
+
+async function droppedFilesAreVerified(page: Page) {
+  const changed = Buffer.from(receipt);
+  changed.write("I", changed.indexOf("img"));
+  await drop(page, { "true.receipt": receipt, "changed.receipt": changed, foreign: vector("receipts/plain.receipt") });
+  await sees(page, /Valid receipt.*true\.receipt.*customs\/release-desk.*offset 2 /, ".verdict.good");
+  await sees(page, HOSTILE_AS_SHOWN, ".verdict.good .payload");
+  await sees(page, /Not valid.*changed\.receipt.*not the one that was published/, ".verdict.bad");
+  await sees(page, /Not valid.*foreign/, ".verdict.bad");
+  assert.equal(await page.locator(".fingerprint").textContent(), FINGERPRINT);
+  await page.getByLabel("compare this fingerprint").fill(FINGERPRINT);
+  await sees(page, "That is this roster's fingerprint");
+  await photograph(page, "verify");
+}
+
+async function theSavedVerifierWorksOffline(page: Page) {
+  const save = async (link: string, name: string) => {
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      page.getByRole("link", { name: link, exact: true }).click(),
+    ]);
+    await download.saveAs(join(FOLDER, name));
+    return join(FOLDER, name);
+  };
+  const saved = await open(browser, pathToFileURL(await save("verifier as one file", "saved.html")).href);
+  await saved.locator("input[type=file]").setInputFiles(join(FOLDER, "hostile.receipt"));
+  await sees(saved, "Now drop the roster");
+  await saved.locator("input[type=file]").setInputFiles(await save("roster", "saved.json"));
+  await sees(saved, "Valid receipt", ".verdict.good");
+  assert.equal(await saved.locator(".fingerprint").textContent(), FINGERPRINT);
+
+  let vectors = JSON.parse(vector("vectors.json").toString()) as {
+    file: string;
+    roster: string;
+    verdict: { valid: boolean; kind: string; conclusive: boolean };
+  }[];
+  while (vectors.length > 0) {
+    const { roster } = vectors[0]!;
+    const some = vectors.filter((it) => it.roster === roster).slice(0, 40);
+    vectors = vectors.filter((it) => !some.includes(it));
+    await drop(saved, Object.fromEntries([roster, ...some.map((it) => it.file)].map((name) => [name, vector(name)])));
+    const expected = some.map(({ file, verdict: { valid, kind, conclusive } }) => {
+      return `${valid ? `✓ Valid ${kind}${conclusive ? "" : ", but not conclusive"}` : "✗ Not valid"} ${file}`;
+    });
+    const headings = () => saved.locator(".verdict h3").allTextContents();
+    await until(`it had said ${expected}`, async () => isDeepStrictEqual(await headings(), expected));
+  }
+  await saved.close();
+}
+
+async function aStormIsSeenAsItHappens(page: Page) {
+  await goTo(page, "overview");
+  const band = () => coloursOf(page, row("shipping-line") + " canvas");
+  await until("shipping-line led its own", async () => (await band()).includes(colourOf(3)));
+  await page.waitForTimeout(Number(process.env.CALM_SECONDS ?? 0) * 1000);
+  await page.evaluate(() =>
+    new PerformanceObserver((list) =>
+      list.getEntries().forEach(({ duration }) => console.info("long task", duration)),
+    ).observe({ type: "longtask" }),
+  );
+  let longestMillis = 0;
+  page.on(
+    "console",
+    (line) => (longestMillis = Math.max(longestMillis, Number(line.text().split("long task ")[1] ?? 0))),
+  );
+
+  await please("freeze shipping-line");
+  await sees(page, "silent", row("shipping-line"));
+  await sees(page, /Leader changes in 10 s[1-9]/, ".figure");
+  const plain = [...MEMBER_COLOURS, "#39445a", "#ff4d5e"];
+  await until("a change had flashed", async () => (await band()).some((colour) => !plain.includes(colour)));
+  await until(
+    "its partitions had spread",
+    async () => (await band()).filter((colour) => MEMBER_COLOURS.includes(colour)).length >= 4,
+  );
+  await sees(page, "6 of 7", ".figure");
+  await photograph(page, "storm");
+  console.error(`The page's longest task in the storm took ${longestMillis || "under 50"} ms.`);
+}
+
+async function aLiarIsNamed(page: Page) {
+  await goTo(page, "evidence");
+  await sees(page, "holds no evidence");
+  await please("make second-bank lie");
+  await sees(page, /Valid evidence.*Namessecond-bankWho/, ".verdict.good");
+  await photograph(page, "evidence");
+  await goTo(page, "overview");
+  await sees(page, "lied", row("second-bank"));
+}
+
+async function itOutlivesItsNode(page: Page) {
+  await please("kill customs");
+  await sees(page, "as seen by north-port");
+  await sees(page, "silent", row("customs"));
+}
+
+const browser = await launch();
+const page = await open(browser, CONSOLE);
+try {
+  for (const step of [
+    itShowsALiveExchange,
+    payloadsAreOnlyText,
+    accessRulesHold,
+    droppedFilesAreVerified,
+    theSavedVerifierWorksOffline,
+    aStormIsSeenAsItHappens,
+    aLiarIsNamed,
+    itOutlivesItsNode,
+  ]) {
+    const start = Date.now();
+    await step(page);
+    assert.deepEqual(misdeeds, []);
+    console.error(`${step.name}: ${Date.now() - start} ms`);
+  }
+} catch (error) {
+  await photograph(page, "failure");
+  console.error(misdeeds, await page.locator("body").innerText());
+  throw error;
+} finally {
+  await browser.close();
+  process.stdin.destroy();
+}
