@@ -8,6 +8,7 @@ waits for a time T, there are 1 / (T + 10 ms) writes a second: 63 for 6 ms, and 
 than a common tick or a pause after each write would give. `WritePace` has a budget of 2,000 writes a second for each shard, so a quiet node, or one with
 a few busy subscribers, holds nothing back. Beyond it the wait is 6 ms, plus a third of what publishes take beyond their usual time. These
 constants come from that arithmetic, and were not compared in runs. Acknowledgements never wait: a publisher rarely has two to share a write.
+(They [were later](where-the-brokers-cpu-goes.md), and the 6 ms became 3.)
 
 **Fewer cache misses.** Every shard followed each certified batch down to its publisher, through objects in another core's cache, mostly to
 find that nobody waited for it. The replica's thread has just touched them, and now notes partition, height and the publisher's hash in flat
