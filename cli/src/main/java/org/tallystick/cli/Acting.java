@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
+import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -34,6 +35,9 @@ final class Acting {
             paramLabel = "FILE",
             description = "Send nothing. Save what is signed, for `tally proposal submit`.")
     private @Nullable Path out;
+
+    @Option(names = "--overlap", description = RosterChangeCommands.OVERLAP)
+    private boolean overlaps;
 
     GovernanceOptions governance() {
         return governance;
@@ -65,6 +69,7 @@ final class Acting {
                 }
                 return Propose.sign(catalog.roster().exchange(), authority, motion);
             });
+            checkBeforeApproving(signed.motion(), source);
             deliver(signed, source, online -> online.submit(signed));
         }
     }
@@ -88,7 +93,26 @@ final class Acting {
                         governance.memberIn(catalog.roster()),
                         approves);
             });
+            if (approves) {
+                checkBeforeApproving(
+                        source.read(catalog ->
+                                ProposalText.numbered(number, catalog).motion()),
+                        source);
+            }
             deliver(signed, source, online -> online.submit(signed));
+        }
+    }
+
+    /** Anybody can enact what a quorum has approved, so this is the last point at which an honest member can wait. */
+    private void checkBeforeApproving(Motion motion, GovernanceSource source) {
+        if (!Reseating.isAskedBy(motion) || overlaps) {
+            return;
+        }
+        if (source instanceof GovernanceSource.Online(TallyClient client)) {
+            RosterProgress.ask(client).requireComplete();
+        } else {
+            System.err.println(
+                    "Submit this only once `tally roster status` says that the roster's last change is complete.");
         }
     }
 
@@ -111,6 +135,7 @@ final class Acting {
         String text = source.read(catalog -> ProposalText.describe(
                 catalog.decisions().numbered(decision.number()).orElse(decision), catalog));
         System.out.print(text);
+
         if (decision.state() == Decision.State.FAILED || decision.state() == Decision.State.EXPIRED) {
             throw new CommandException("Proposal " + decision.number() + " has " + ProposalText.label(decision.state())
                     + ", and nothing has changed.");

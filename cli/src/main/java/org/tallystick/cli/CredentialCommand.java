@@ -20,6 +20,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.IssuedCredentials;
 import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.Passphrase;
 import org.tallystick.transport.config.PublicFiles;
 import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
@@ -63,7 +64,7 @@ final class CredentialCommand {
         int member = roster.members().stream().map(Member::authority).toList().indexOf(authority.verifyingKey());
         if (member < 0) {
             throw new CommandException(authorityFile + " is not the authority key of any member in " + rosterFile
-                    + ". Check that both belong to the same exchange.");
+                    + ". Check that both belong to the same exchange. A new key needs `tally roster update` first.");
         }
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
@@ -93,11 +94,17 @@ final class CredentialCommand {
                     @Nullable
                     Path out) {
         Roster roster = RosterFile.readSigned(rosterFile);
-        PrivateKeys keys = KeyFile.read(KeyFile.requirePrivate(keyFile));
+        char[] passphrase = KeyFile.isEncrypted(KeyFile.requirePrivate(keyFile)) ? Passphrase.toOpen(keyFile) : null;
+        PrivateKeys keys = passphrase == null ? KeyFile.read(keyFile) : KeyFile.read(keyFile, passphrase);
         Credential credential = PublicFiles.readCredential(credentialFile, roster, keys.publicKeys());
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
-        new ClientProfile(roster, keys, credential, app.member()).write(file, rosterFile);
+        var profile = new ClientProfile(roster, keys, credential, app.member());
+        if (passphrase == null) {
+            profile.write(file, rosterFile);
+        } else {
+            profile.write(file, rosterFile, passphrase);
+        }
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
     }
@@ -118,7 +125,11 @@ final class CredentialCommand {
         List<IssuedCredentials.Entry> entries = issued.of(catalog.roster().exchange(), member);
         for (IssuedCredentials.Entry entry : entries) {
             boolean isValid = catalog.revocations().heightOf(member, entry.app(), entry.key()) == Revocations.NEVER;
-            table.add(entry.app(), isValid ? "valid" : "revoked", entry.issuedAt(), entry.key());
+            boolean isVoid = !catalog.roster()
+                    .lineage()
+                    .issuersOf(ProfileOptions.memberNamed(catalog.roster(), member))
+                    .contains(entry.authority());
+            table.add(entry.app(), !isValid ? "revoked" : isVoid ? "void" : "valid", entry.issuedAt(), entry.key());
         }
         catalog.decisions().all().stream()
                 .filter(decision -> decision.state() == Decision.State.ENACTED)

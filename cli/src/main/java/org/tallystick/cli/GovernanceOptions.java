@@ -65,8 +65,9 @@ final class GovernanceOptions {
                 .toList()
                 .indexOf(authority().verifyingKey());
         if (member < 0) {
-            throw new CommandException(authorityFile() + " is not the authority key of any member of the exchange "
-                    + roster.name() + ", so nothing was done.");
+            throw new CommandException(
+                    authorityFile() + " is not the authority key of any member of the exchange " + roster.name()
+                            + ", so nothing was done. A new key needs the roster that `tally roster update` writes.");
         }
         return member;
     }

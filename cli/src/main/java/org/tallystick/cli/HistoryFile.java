@@ -10,16 +10,30 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Audit;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 /** A copy of the governance log with its certificates, for a machine without a network or a party without a credential. */
 final class HistoryFile {
+    private record Contents(List<EpochProof> changes, List<CertifiedRange> history) {
+        static Contents read(ByteReader in) {
+            return new Contents(
+                    in.list(SeatChange.MAX_EPOCH, EpochProof::read), in.list(Integer.MAX_VALUE, CertifiedRange::read));
+        }
+    }
+
     private HistoryFile() {}
 
-    static void write(Path file, List<CertifiedRange> history) {
+    static void write(Path file, Roster roster, List<CertifiedRange> history) {
         try {
-            Files.write(file, new ByteWriter().list(history).toArray());
+            Files.write(
+                    file,
+                    new ByteWriter()
+                            .list(EpochProof.chainOf(roster))
+                            .list(history)
+                            .toArray());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -27,10 +41,8 @@ final class HistoryFile {
 
     static Audit verify(Path file, Roster roster) {
         try {
-            return Audit.of(
-                    roster,
-                    ByteReader.decode(
-                            Files.readAllBytes(file), in -> in.list(Integer.MAX_VALUE, CertifiedRange::read)));
+            Contents contents = ByteReader.decode(Files.readAllBytes(file), Contents::read);
+            return Audit.of(EpochProof.extend(roster, contents.changes), contents.history);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InvalidProofException | MalformedException e) {

@@ -7,9 +7,11 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.transport.config.KeyFile;
+import org.tallystick.transport.config.Passphrase;
 import org.tallystick.transport.config.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "keys",
@@ -18,12 +20,21 @@ import picocli.CommandLine.Option;
 final class KeysCommand {
     private static final String OUT = "The secret key file to write. Default: ${DEFAULT-VALUE}.";
 
+    private static final String ENCRYPT =
+            "Protect it with a passphrase: typed, or in the file that TALLY_PASSPHRASE_FILE names.";
+
     private final SecureRandom random = new SecureRandom();
 
     @Command(description = "Make a member's authority key, which signs the roster and its apps' credentials.")
     void authority(
-            @Option(names = "--out", paramLabel = "FILE", defaultValue = "authority.key", description = OUT) Path out) {
-        KeyFile.writeAuthority(NewFiles.require(out), SigningKey.generate(random));
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = "authority.key", description = OUT) Path out,
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) {
+        NewFiles.require(out);
+        if (encrypts) {
+            KeyFile.writeAuthority(out, SigningKey.generate(random), Passphrase.toProtect(out));
+        } else {
+            KeyFile.writeAuthority(out, SigningKey.generate(random));
+        }
         System.out.println("Wrote " + out + ". Keep it secret, and back it up. No node needs it.");
     }
 
@@ -41,27 +52,46 @@ final class KeysCommand {
                             required = true,
                             description = "Where every member's apps will reach it.")
                     String clientAddress,
-            @Option(names = "--out", paramLabel = "FILE", defaultValue = "node.key", description = OUT) Path out) {
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = "node.key", description = OUT) Path out,
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) {
         var keys = PrivateKeys.generate(random);
         var node = new NodeEntry(keys.publicKeys(), Address.parse(peerAddress), Address.parse(clientAddress));
         if (node.peerAddress().equals(node.clientAddress())) {
             throw new CommandException("A node needs two different ports, one for peers and one for clients.");
         }
-        PublicFiles.writeNode(writeSecret(out, keys), node);
+        PublicFiles.writeNode(writeSecret(out, keys, encrypts), node);
         tell(out);
     }
 
     @Command(description = "Make an app's keys, and beside them a public file for `tally credential issue`.")
-    void app(@Option(names = "--out", paramLabel = "FILE", defaultValue = "app.key", description = OUT) Path out) {
+    void app(
+            @Option(names = "--out", paramLabel = "FILE", defaultValue = "app.key", description = OUT) Path out,
+            @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) {
         var keys = PrivateKeys.generate(random);
-        PublicFiles.writeApp(writeSecret(out, keys), keys.publicKeys());
+        PublicFiles.writeApp(writeSecret(out, keys, encrypts), keys.publicKeys());
         tell(out);
     }
 
+    @Command(description = "Put a key file or a profile under a passphrase, or under another one.")
+    void encrypt(
+            @Parameters(
+                            paramLabel = "FILE",
+                            description =
+                                    "The new passphrase is typed, or in the file that TALLY_NEW_PASSPHRASE_FILE names.")
+                    Path file) {
+        KeyFile.protect(file, () -> Passphrase.toReplace(file));
+        System.out.println(
+                "Encrypted " + file + ". Earlier copies of it, and the disk's free space, may still hold the keys.");
+    }
+
     /** Returns where the public half goes. */
-    private static Path writeSecret(Path file, PrivateKeys keys) {
+    private static Path writeSecret(Path file, PrivateKeys keys, boolean encrypts) {
         Path publicFile = NewFiles.require(publicFileOf(NewFiles.require(file)));
-        KeyFile.write(file, keys);
+        if (encrypts) {
+            KeyFile.write(file, keys, Passphrase.toProtect(file));
+        } else {
+            KeyFile.write(file, keys);
+        }
         return publicFile;
     }
 

@@ -76,7 +76,7 @@ final class ProfileOptions {
         return new Identity(profile.roster(), profile.credential(), profile.keys());
     }
 
-    private static int memberNamed(Roster roster, String name) {
+    static int memberNamed(Roster roster, String name) {
         List<String> names = roster.members().stream().map(Member::name).toList();
         if (!names.contains(name)) {
             throw new CommandException("The exchange " + roster.name() + " has no member " + name + ". Its members are "

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
+import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Audit;
@@ -117,12 +118,12 @@ final class ProposalCommand {
         if (copy != null) {
             audit = HistoryFile.verify(copy, governance.roster());
         } else {
-            try (GovernanceSource source = governance.open()) {
+            try (TallyClient client = governance.connect()) {
                 List<CertifiedRange> history =
-                        GovernanceSource.valueOf(source.online().history().join());
-                audit = Audit.of(governance.roster(), history);
+                        GovernanceSource.valueOf(client.governance().history().join());
+                audit = Audit.of(client.roster(), history);
                 if (out != null) {
-                    HistoryFile.write(out, history);
+                    HistoryFile.write(out, client.roster(), history);
                 }
             }
         }

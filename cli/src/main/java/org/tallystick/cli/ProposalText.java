@@ -82,7 +82,12 @@ final class ProposalText {
 
     private static String outcome(Decision decision, Decision.State state) {
         return switch (state) {
-            case ENACTED -> "It took effect at governance height " + decision.height() + ".";
+            case ENACTED ->
+                Reseating.isAskedBy(decision.motion())
+                        ? "It has passed. The roster changes with `tally roster enact " + decision.number()
+                                + "`, which must come before "
+                                + time(decision.motion().expiresAtMillis()) + "."
+                        : "It took effect at governance height " + decision.height() + ".";
             case FAILED -> "It changed nothing, because " + decision.objection() + ".";
             case OPEN, REJECTED, EXPIRED -> "It changed nothing.";
         };

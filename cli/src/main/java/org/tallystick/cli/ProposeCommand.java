@@ -1,9 +1,11 @@
 package org.tallystick.cli;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
@@ -15,6 +17,9 @@ import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.transport.config.MemberFile;
+import org.tallystick.transport.config.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -95,6 +100,53 @@ final class ProposeCommand {
                     catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
             return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
         });
+    }
+
+    @Command(
+            description =
+                    "Give a node new keys, a new machine, or both. It takes a quorum, and then `tally roster enact`.")
+    void node(
+            @Parameters(paramLabel = "NODE.pub", description = "From `tally keys node`.") Path file,
+            @Option(names = "--group", paramLabel = "N", defaultValue = "0", description = "Default: 0.") int group,
+            @Option(
+                            names = "--member",
+                            paramLabel = "NAME",
+                            description = "Whose node it is. Default: your own member's.")
+                    @Nullable
+                    String owner,
+            @Mixin Proposing proposing) {
+        NodeEntry node = PublicFiles.readNode(file);
+        proposing.propose(
+                (catalog, member) -> Reseating.node(catalog.roster(), owner == null ? member : owner, group, node));
+    }
+
+    @Command(description = "Change your member's authority key. It takes a quorum, and then `tally roster enact`.")
+    void authority(
+            @Parameters(paramLabel = "KEY", description = "From `tally keys authority`. Only its public half is sent.")
+                    Path file,
+            @Option(
+                            names = "--void-credentials",
+                            description =
+                                    "End all that your earlier keys have issued. Without it, they can still issue more.")
+                    boolean voidsCredentials,
+            @Mixin Proposing proposing) {
+        VerifyingKey key = RosterCommand.readAuthority(file).verifyingKey();
+        proposing.propose((catalog, member) -> Reseating.authority(catalog.roster(), member, key, !voidsCredentials));
+    }
+
+    @Command(
+            description =
+                    "Give a member's seat to another, or all new keys to itself. It takes a quorum, and then `tally roster enact`.")
+    void member(
+            @Parameters(
+                            index = "0",
+                            paramLabel = "NAME",
+                            description = "The member that has the seat. Its apps' credentials become void.")
+                    String leaving,
+            @Parameters(index = "1", paramLabel = "MEMBER_FILE", description = "From `tally roster member`.") Path file,
+            @Mixin Proposing proposing) {
+        MemberFile successor = MemberFile.read(file);
+        proposing.propose((catalog, _) -> Reseating.member(catalog.roster(), leaving, successor));
     }
 
     @Command(description = "Change an agreed limit. It takes a quorum.")

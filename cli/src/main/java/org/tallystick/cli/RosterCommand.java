@@ -18,7 +18,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "roster",
-        description = "Found an exchange with other organizations: member, assemble, inspect, sign, seal.",
+        description =
+                "Found an exchange with other organizations (member, assemble, inspect, sign, seal), and change it later.",
+        subcommands = {
+            RosterChangeCommands.Enact.class,
+            RosterChangeCommands.Update.class,
+            RosterChangeCommands.Status.class
+        },
         synopsisSubcommandLabel = "COMMAND")
 final class RosterCommand {
     private static final String AUTHORITY = "Your member's authority key.";
@@ -74,6 +80,10 @@ final class RosterCommand {
         if (mine != null) {
             System.out.println("\nThe keys and addresses of "
                     + roster.memberName(MemberFile.read(mine).placeIn(roster)) + " are exactly those in " + mine + ".");
+        }
+        if (roster.epoch() > 0) {
+            System.out.println(
+                    "\nThis is epoch " + roster.epoch() + ". The file proves each change since the founding.");
         }
         System.out.println("\nAddresses:   " + draft.addressesHash());
         System.out.println("Fingerprint: " + roster.exchange());
@@ -133,7 +143,11 @@ final class RosterCommand {
     private static void print(RosterFile draft, int member) {
         Roster roster = draft.roster();
         String name = roster.memberName(member);
-        System.out.println("\n" + name + (draft.yetToSign().contains(name) ? ", yet to sign" : ", has signed"));
+        boolean isFounder = roster.lineage().founders().get(member).name().equals(name);
+        System.out.println("\n" + name
+                + (!isFounder
+                        ? ", joined later"
+                        : draft.yetToSign().contains(name) ? ", yet to sign" : ", has signed"));
         System.out.println("  authority key  " + roster.members().get(member).authority());
         for (int group = 0; group < roster.groups().size(); group++) {
             NodeEntry node = roster.group(group).node(member);

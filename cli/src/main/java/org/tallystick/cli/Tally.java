@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             GatewayCommand.class,
             ReceiptCommand.class,
             VerifyCommand.class,
+            AnchorCommand.class,
             StatusCommand.class,
             DoctorCommand.class,
             KeysCommand.class,

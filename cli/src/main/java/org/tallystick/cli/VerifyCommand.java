@@ -8,11 +8,13 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
@@ -43,7 +45,12 @@ final class VerifyCommand implements Callable<Integer> {
         for (Path file : files) {
             try (InputStream in = Files.newInputStream(file)) {
                 Receipt receipt = Receipt.verified(in.readNBytes(MAX_FILE_BYTES), roster);
-                System.out.println("VALID  " + file + "\n" + describe(receipt, roster));
+                System.out.println("VALID  " + file + "\n" + describe(receipt, receipt.latestRoster(roster)));
+                if (!receipt.isConclusive(roster)) {
+                    System.out.println(
+                            "  NOT CONCLUSIVE: so many of its keys are retired that their thieves could have made it."
+                                    + " `tally anchor` ties a true one to the present keys.");
+                }
             } catch (InvalidProofException e) {
                 failures++;
                 System.out.println("INVALID  " + file + ": " + e.getMessage() + ".");
@@ -59,15 +66,21 @@ final class VerifyCommand implements Callable<Integer> {
 
     private static String describe(Receipt receipt, Roster roster) {
         AppId app = receipt.publisher().app();
+        List<Member> members =
+                roster.lineage().membersIn(receipt.proof().batch().header().epoch());
         return String.join(
                 "\n",
                 "  message       " + valueOf(receipt),
-                "  publisher     " + roster.memberName(app.member()) + "/" + app.name() + ", instance "
+                "  publisher     " + members.get(app.member()).name() + "/" + app.name() + ", instance "
                         + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
                 "  logged at     offset " + receipt.offset() + " of partition ID " + receipt.partitionId() + " in "
                         + roster.name() + ", " + Instant.ofEpochMilli(receipt.timeMillis()),
                 "  chain hash    " + receipt.chainHash(),
-                "  certified by  " + Text.memberNames(roster, receipt.signers()));
+                "  certified by  "
+                        + receipt.signers().stream()
+                                .sorted()
+                                .map(signer -> members.get(signer).name())
+                                .collect(Collectors.joining(", ")));
     }
 
     private static String valueOf(Receipt receipt) {

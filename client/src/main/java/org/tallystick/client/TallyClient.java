@@ -25,8 +25,10 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
@@ -147,6 +149,23 @@ public final class TallyClient implements AutoCloseable {
     /** Where a reader, or the Kafka consumer group, of this name goes on. */
     public SavedPositions savedPositions(String group) {
         return new SavedPositions(register("group/" + group));
+    }
+
+    /** Ties a receipt to the latest checkpoint, and so to the present keys. Its batch must not have been trimmed. */
+    public CompletableFuture<Receipt> anchor(Receipt receipt) {
+        ChainHead certified = ChainHead.at(receipt.proof()
+                .batch()
+                .chain()
+                .get(receipt.proof().batch().chain().size() - 1));
+        int id = receipt.partitionId();
+        return governance()
+                .read(catalog -> catalog.topicOf(id))
+                .thenApply(found -> found.value()
+                        .orElseThrow(() -> new ClientException(
+                                Failure.NO_SUCH_TOPIC, "No topic has the receipt's partition, " + id + ".")))
+                .thenCompose(topic -> proveExtension(
+                        Position.after(new TopicPartition(topic.name(), id - topic.firstPartition()), certified)))
+                .thenApply(proof -> receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), roster()));
     }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */

@@ -144,6 +144,10 @@ final class Chain {
         return backed.stream().anyMatch(link -> Enactment.isBarrier(link.batch()));
     }
 
+    long checkpointedUnder() {
+        return summary.checkpointedUnder();
+    }
+
     boolean backsCheckpoint() {
         for (Link link : backed) {
             if (link.batch().checkpoint() != null) {
@@ -153,14 +157,14 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. */
+    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, Retention inForce, boolean beginsEpoch) {
+    Checkpoint checkpointAt(long timeMillis, Retention inForce, long epochBeganAt) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
-        return !beginsEpoch && timeMillis < atTip.checkpointDueAtMillis(inForce)
+        return atTip.checkpointedUnder() >= epochBeganAt && timeMillis < atTip.checkpointDueAtMillis(inForce)
                 ? null
                 : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
     }

@@ -31,12 +31,8 @@ final class Checkpoints {
         this.viewChanges = viewChanges;
     }
 
-    /** True if the next batch, under that much governance, would be the first since the group's keys changed. */
-    static boolean isSealDue(Context context, Partition partition, long governanceHeight) {
-        long sealHeight = context.epochs.sealHeight();
-        return sealHeight > partition.createdAt
-                && sealHeight <= governanceHeight
-                && sealHeight > partition.chain.tip().governanceHeight();
+    private static boolean isSealDue(Context context, Partition partition, long governanceHeight) {
+        return !partition.isSealed() && context.epochs.sealHeight() <= governanceHeight;
     }
 
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
@@ -52,13 +48,11 @@ final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        boolean beginsEpoch =
-                batch.header().epoch() > context.epochs.at(partition.chain.tip().governanceHeight());
         return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
                 && Objects.requireNonNull(batch.checkpoint())
-                        .equals(partition.chain.checkpointAt(time, retention, beginsEpoch));
+                        .equals(partition.chain.checkpointAt(time, retention, context.epochs.beginningAt(height)));
     }
 
     void tick() {
@@ -77,10 +71,7 @@ final class Checkpoints {
     }
 
     private boolean awaitsSeal(Partition partition) {
-        long sealHeight = context.epochs.sealHeight();
-        return sealHeight > partition.createdAt
-                && sealHeight <= partitions.governanceHeightToPropose()
-                && sealHeight > partition.judgedUnder();
+        return isSealDue(context, partition, partitions.governanceHeightToPropose());
     }
 
     private void onDue(Partition partition) {

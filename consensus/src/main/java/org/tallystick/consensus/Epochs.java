@@ -38,7 +38,12 @@ final class Epochs {
         return roster.lineage().epochAt(governanceHeight);
     }
 
-    /** A partition is sealed by its first batch that is judged under this height. Nothing of an earlier epoch can follow. */
+    /** The governance height at which the epoch of that one began. */
+    long beginningAt(long governanceHeight) {
+        return roster.lineage().startOf(at(governanceHeight));
+    }
+
+    /** A partition is sealed by its first checkpoint that is judged under this height. Nothing of an earlier epoch can follow. */
     long sealHeight() {
         return sealHeight;
     }

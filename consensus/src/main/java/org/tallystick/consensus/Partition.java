@@ -188,6 +188,12 @@ final class Partition {
         return Math.max(createdAt, chain.certified().governanceHeight());
     }
 
+    /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
+    boolean isSealed() {
+        long sealHeight = context.epochs.sealHeight();
+        return sealHeight <= createdAt || sealHeight <= chain.checkpointedUnder();
+    }
+
     boolean maySpeak() {
         return context.isDiskVouchedFor && !hasForgotten && isKnownToAQuorum();
     }

@@ -145,7 +145,7 @@ final class Proposer {
                 ? partition.chain.checkpointAt(
                         context.wallMillis,
                         partition.retentionAt(governanceHeight),
-                        Checkpoints.isSealDue(context, partition, governanceHeight))
+                        context.epochs.beginningAt(governanceHeight))
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(

@@ -55,7 +55,7 @@ final class Retirements {
         }
     }
 
-    /** How many partitions have no certified batch yet from after the last change of this group's keys. */
+    /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */
     int unsealed() {
         long sealHeight = context.epochs.sealHeight();
         if (sealHeight == 0) {
@@ -65,7 +65,7 @@ final class Retirements {
         int unknown = partitions.governanceHeight() < sealHeight ? 1 : 0;
         return unknown
                 + (int) partitions.all().stream()
-                        .filter(partition -> partition.judgedUnder() < sealHeight)
+                        .filter(partition -> !partition.isSealed())
                         .count();
     }
 }

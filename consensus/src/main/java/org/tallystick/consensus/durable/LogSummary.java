@@ -39,6 +39,7 @@ public final class LogSummary implements Encodable {
 
     private long unsealedSinceMillis;
     private long lastCheckpointMillis;
+    private long checkpointedUnder;
 
     private LogSummary(
             Accumulator history,
@@ -46,7 +47,9 @@ public final class LogSummary implements Encodable {
             long totalBytes,
             long unsealedBytes,
             long unsealedSinceMillis,
-            long lastCheckpointMillis) {
+            long lastCheckpointMillis,
+            long checkpointedUnder) {
+        this.checkpointedUnder = checkpointedUnder;
         this.history = history;
         this.marks = marks;
         onMarksChanged();
@@ -57,7 +60,7 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary empty(ChainHead genesis) {
-        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0);
+        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0, 0);
     }
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
@@ -68,17 +71,29 @@ public final class LogSummary implements Encodable {
                 logStart.snapshot().totalBytes(),
                 0,
                 0,
+                0,
                 0);
     }
 
     public LogSummary copy() {
         return new LogSummary(
-                history.copy(), marks.copy(), totalBytes, unsealedBytes, unsealedSinceMillis, lastCheckpointMillis);
+                history.copy(),
+                marks.copy(),
+                totalBytes,
+                unsealedBytes,
+                unsealedSinceMillis,
+                lastCheckpointMillis,
+                checkpointedUnder);
     }
 
     /** The trim point. */
     public Snapshot start() {
         return marks.start();
+    }
+
+    /** The governance height of the last checkpoint, or 0. */
+    public long checkpointedUnder() {
+        return checkpointedUnder;
     }
 
     /** The tree over the chain hashes so far. */
@@ -122,6 +137,7 @@ public final class LogSummary implements Encodable {
         unsealedBytes = 0;
         unsealedSinceMillis = 0;
         lastCheckpointMillis = time;
+        checkpointedUnder = batch.header().governanceHeight();
     }
 
     private void onMarksChanged() {
@@ -175,7 +191,7 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        return new LogSummary(Accumulator.read(in), Marks.read(in), in.u64(), in.u64(), in.u64(), in.u64());
+        return new LogSummary(Accumulator.read(in), Marks.read(in), in.u64(), in.u64(), in.u64(), in.u64(), in.u64());
     }
 
     @Override
@@ -185,7 +201,8 @@ public final class LogSummary implements Encodable {
                 .i64(totalBytes)
                 .i64(unsealedBytes)
                 .i64(unsealedSinceMillis)
-                .i64(lastCheckpointMillis);
+                .i64(lastCheckpointMillis)
+                .i64(checkpointedUnder);
     }
 
     @Override

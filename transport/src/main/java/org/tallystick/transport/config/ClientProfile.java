@@ -37,10 +37,18 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** The file holds the app's secret keys, so only its owner can read it. It refers to {@code rosterFile}. */
     public void write(Path file, Path rosterFile) {
+        write(file, rosterFile, KeyFile.toJson(keys));
+    }
+
+    public void write(Path file, Path rosterFile, char[] passphrase) {
+        write(file, rosterFile, KeyFile.toJson(keys, passphrase));
+    }
+
+    private void write(Path file, Path rosterFile, ObjectNode secrets) {
         ObjectNode json = PublicFiles.toJson(roster, credential)
                 .put("roster", JsonFile.relative(file, rosterFile))
                 .put("home", roster.memberName(home));
-        json.set("keys", KeyFile.toJson(keys));
+        json.set("keys", secrets);
         JsonFile.writeSecret(file, json);
     }
 

@@ -21,8 +21,12 @@ import org.tallystick.ledger.roster.Roster;
 public final class IssuedCredentials {
     private static final String FILE = "issued-credentials.txt";
 
-    /** @param key the app's signing key */
-    public record Entry(Instant issuedAt, Digest exchange, String member, String app, VerifyingKey key) {}
+    /**
+     * @param key the app's signing key
+     * @param authority the key that issued it
+     */
+    public record Entry(
+            Instant issuedAt, Digest exchange, String member, String app, VerifyingKey key, VerifyingKey authority) {}
 
     private final Path file;
 
@@ -42,7 +46,8 @@ public final class IssuedCredentials {
                 roster.exchange().toString(),
                 roster.memberName(app.member()),
                 app.name(),
-                app.keys().signing().toString());
+                app.keys().signing().toString(),
+                roster.members().get(app.member()).authority().toString());
         try {
             Files.writeString(
                     file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
@@ -69,13 +74,14 @@ public final class IssuedCredentials {
     private Entry parse(String line) {
         String[] fields = line.split(" ", -1);
         try {
-            MalformedException.require(fields.length == 5, "it needs five fields");
+            MalformedException.require(fields.length == 6, "it needs six fields");
             return new Entry(
                     Instant.parse(fields[0]),
                     Digest.fromHex(fields[1]),
                     fields[2],
                     fields[3],
-                    new VerifyingKey(HexFormat.of().parseHex(fields[4])));
+                    new VerifyingKey(HexFormat.of().parseHex(fields[4])),
+                    new VerifyingKey(HexFormat.of().parseHex(fields[5])));
         } catch (MalformedException | IllegalArgumentException | DateTimeException e) {
             throw new ConfigException(file + " has a damaged line. Mend or remove it: " + line, e);
         }

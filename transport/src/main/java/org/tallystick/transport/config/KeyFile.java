@@ -44,6 +44,10 @@ public final class KeyFile {
                         : in.hex("authoritySecret", SigningKey.SEED_BYTES));
     }
 
+    public static boolean isEncrypted(Path file) {
+        return JsonFile.readUnchecked(file, "key file").has("encryption");
+    }
+
     public static PrivateKeys read(Path file, char[] passphrase) {
         return JsonFile.read(file, "key file", in -> parse(in, () -> passphrase));
     }
@@ -120,7 +124,7 @@ public final class KeyFile {
                 new AgreementSecret(in.hex("agreementSecret", AgreementKey.BYTES)));
     }
 
-    private static ObjectNode toJson(PrivateKeys keys, char[] passphrase) {
+    static ObjectNode toJson(PrivateKeys keys, char[] passphrase) {
         byte[] seeds = new ByteWriter()
                 .raw(keys.signing().seed())
                 .raw(keys.agreement().seed())

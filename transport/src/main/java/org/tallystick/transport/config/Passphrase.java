@@ -14,13 +14,18 @@ public final class Passphrase {
     private Passphrase() {}
 
     /** From the file that the environment names, or else from the terminal. */
-    static char[] toOpen(Path keyFile) {
+    public static char[] toOpen(Path keyFile) {
         return obtain(keyFile, FILE_VARIABLE, false);
     }
 
     /** Like that of an existing file, but a typed one is asked for twice. */
-    public static char[] toProtect(Path keyFile, String fileVariable) {
-        return obtain(keyFile, fileVariable, true);
+    public static char[] toProtect(Path keyFile) {
+        return obtain(keyFile, FILE_VARIABLE, true);
+    }
+
+    /** For a file that may need its old one at the same time. */
+    public static char[] toReplace(Path keyFile) {
+        return obtain(keyFile, "TALLY_NEW_PASSPHRASE_FILE", true);
     }
 
     private static char[] obtain(Path keyFile, String variable, boolean isNew) {

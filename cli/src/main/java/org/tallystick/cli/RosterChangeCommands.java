@@ -1,0 +1,162 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.proof.EpochProof;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.transport.config.RosterFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code tally roster} for an exchange that is running. */
+final class RosterChangeCommands {
+    static final String OVERLAP =
+            "Go on although the roster's last change is not complete. Both seats then count as faulty.";
+
+    private RosterChangeCommands() {}
+
+    @Command(
+            name = "enact",
+            description = "Put a change of the roster into effect, once its proposal has passed. Anyone can.")
+    static final class Enact implements Runnable {
+        @Parameters(paramLabel = "NUMBER", description = "The proposal's.")
+        private int number;
+
+        @Option(names = "--overlap", description = OVERLAP)
+        private boolean overlaps;
+
+        @Mixin
+        private GovernanceOptions governance = new GovernanceOptions();
+
+        @Override
+        public void run() {
+            try (TallyClient client = governance.connect()) {
+                Enactment enactment = GovernanceSource.valueOf(
+                        client.governance().read(this::enactmentIn).join());
+                SeatChange change = enactment.change();
+                if (!overlaps && client.roster().epoch() < change.epoch()) {
+                    RosterProgress.ask(client).requireComplete();
+                }
+                awaitEpoch(client, enactment);
+                System.out.println("Epoch " + change.epoch() + " has begun, with the change to the seat of "
+                        + change.holder().name()
+                        + ".\n`tally roster update` writes the roster that a new machine or authority key needs,"
+                        + " and `tally roster status` shows when the change is complete.");
+            }
+        }
+
+        private Enactment enactmentIn(Catalog catalog) {
+            Decision decision = ProposalText.numbered(number, catalog);
+            if (!Reseating.isAskedBy(decision.motion())) {
+                throw new CommandException(
+                        "Proposal " + number + " does not change the roster, so it needs no enacting.");
+            }
+            if (decision.state() != Decision.State.ENACTED) {
+                throw new CommandException("Nothing was done, because proposal " + number
+                        + " has not passed. It takes the approval of "
+                        + catalog.roster().group(0).quorum() + " members: see `tally proposal show " + number + "`.");
+            }
+            return Enactment.of(decision, catalog.roster());
+        }
+
+        /** The change may void this very client's credential. It is then shown the proof, and no more. */
+        private static void awaitEpoch(TallyClient client, Enactment enactment) {
+            CompletableFuture<Roster> enacted = client.governance().enact(enactment);
+            SeatChange change = enactment.change();
+            while (!enacted.isDone() && !has(client.roster(), change)) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+            }
+            if (!has(client.roster(), change)) {
+                enacted.join();
+            }
+        }
+
+        private static boolean has(Roster roster, SeatChange change) {
+            return roster.lineage().amendments().stream()
+                    .anyMatch(amendment -> amendment.change().equals(change));
+        }
+    }
+
+    @Command(name = "update", description = "Add the proofs of the roster's latest changes to a roster file.")
+    static final class Update implements Runnable {
+        @Parameters(paramLabel = "ROSTER", description = "Your copy. Its fingerprint stays the same.")
+        private Path file = Path.of("");
+
+        @Mixin
+        private GovernanceOptions governance = new GovernanceOptions();
+
+        @Override
+        public void run() {
+            RosterFile old = RosterFile.readDraft(file);
+            try (TallyClient client = governance.connect()) {
+                long answers = askAll(client);
+                Roster latest;
+                try {
+                    latest = EpochProof.extend(old.roster(), EpochProof.chainOf(client.roster()));
+                } catch (InvalidProofException e) {
+                    throw new CommandException(
+                            file + " was left alone: it is not the roster of the exchange that answered.");
+                }
+                if (latest.epoch() > old.roster().epoch()) {
+                    new RosterFile(latest, old.signatures()).write(file);
+                }
+                System.out.println(file + " is of epoch " + latest.epoch() + ".");
+                if (answers < latest.group(0).quorum()) {
+                    throw new CommandException(
+                            "Only " + answers + " members answered, which is too few to be sure that there is"
+                                    + " no later change. See `tally status`, and try again.");
+                }
+            }
+        }
+
+        /** Connecting is what brings the proofs. They may name new addresses, which are then tried too. */
+        private static long askAll(TallyClient client) {
+            int epoch = client.roster().epoch();
+            long answers = client.statusOf(0, false).join().stream()
+                    .filter(node -> node.status() != null)
+                    .count();
+            return client.roster().epoch() > epoch ? askAll(client) : answers;
+        }
+    }
+
+    @Command(
+            name = "status",
+            description = "Show how far each node has come with the roster's last change. Exits 0 if it is complete.")
+    static final class Status implements Callable<Integer> {
+        @Option(
+                names = "--wait",
+                paramLabel = "SECONDS",
+                converter = Seconds.class,
+                description = "Wait so long for it to be.")
+        private Duration patience = Duration.ZERO;
+
+        @Mixin
+        private GovernanceOptions governance = new GovernanceOptions();
+
+        @Override
+        public Integer call() throws InterruptedException {
+            long deadline = System.nanoTime() + patience.toNanos();
+            try (TallyClient client = governance.connect()) {
+                RosterProgress progress = RosterProgress.ask(client);
+                while (!progress.unfinishedGroups().isEmpty() && System.nanoTime() - deadline < 0) {
+                    Thread.sleep(250);
+                    progress = RosterProgress.ask(client);
+                }
+                progress.print();
+                return progress.unfinishedGroups().isEmpty() ? 0 : 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.tallystick.cli;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+
+/** How far the nodes say that they have come with the roster's last change. */
+record RosterProgress(Roster roster, List<MemberStatus> nodes) {
+    static RosterProgress ask(TallyClient client) {
+        // The governance log names the added groups.
+        client.listTopics().join();
+        List<MemberStatus> nodes = client.status(false).join();
+        return new RosterProgress(client.roster(), nodes);
+    }
+
+    /** The groups in which fewer than a quorum are done. While there is one, the changed seat may still count as a faulty one. */
+    List<Integer> unfinishedGroups() {
+        return IntStream.range(0, roster.groups().size())
+                .filter(group -> hasNewKeys(group)
+                        && nodes.stream()
+                                        .filter(node -> node.group() == group && isDone(node))
+                                        .count()
+                                < roster.group(group).quorum())
+                .boxed()
+                .toList();
+    }
+
+    private boolean hasNewKeys(int group) {
+        return IntStream.range(0, roster.members().size()).anyMatch(member -> roster.keyEpoch(group, member) > 0);
+    }
+
+    private boolean isDone(MemberStatus node) {
+        return counter(node, "roster.epoch") >= roster.epoch() && counter(node, "roster.unsealed-partitions") == 0;
+    }
+
+    private static long counter(MemberStatus node, String name) {
+        NodeStatus status = node.status();
+        return status == null ? -1 : status.counters().getOrDefault(name, -1L);
+    }
+
+    void requireComplete() {
+        if (!unfinishedGroups().isEmpty()) {
+            throw new CommandException("Nothing was done, because the change that began epoch " + roster.epoch()
+                    + " is not complete in group " + unfinishedGroups().getFirst()
+                    + ", and two at once are not safe. `tally roster status --wait 60` waits for it. If it cannot complete"
+                    + " without this change, pass --overlap.");
+        }
+    }
+
+    void print() {
+        var table = new Table("GROUP", "MEMBER", "KEY SINCE", "KNOWS OF", "UNSEALED", "VOTES");
+        for (MemberStatus node : nodes) {
+            NodeStatus status = node.status();
+            String name = roster.memberName(node.member());
+            String since = "epoch " + roster.keyEpoch(node.group(), node.member());
+            if (status == null) {
+                table.add(node.group(), name, since, "no answer");
+            } else {
+                table.add(
+                        node.group(),
+                        name,
+                        since,
+                        "epoch " + counter(node, "roster.epoch"),
+                        counter(node, "roster.unsealed-partitions"),
+                        status.abstaining() == 0 ? "yes" : "not yet");
+            }
+        }
+        table.print();
+        System.out.println("\nThe roster is in epoch " + roster.epoch() + ". " + verdict());
+    }
+
+    private String verdict() {
+        if (roster.epoch() == 0) {
+            return "It has never changed.";
+        }
+        if (!unfinishedGroups().isEmpty()) {
+            return "That change is NOT complete yet. Approve no other.";
+        }
+        return "That change is complete"
+                + (nodes.stream().allMatch(this::isDone) ? " on every node." : ", though not on every node.");
+    }
+}
