@@ -123,6 +123,24 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickPeerMisbehaving, exp_alerts: []}
 
+  - name: TallystickMemberProvenFaulty fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_evidence_cases{member="a",group="0",peer="b"}', values: 0x5 1x55}
+      - {series: 'tallystick_evidence_cases{member="a",group="0",peer="c"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickMemberProvenFaulty
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "a holds evidence that b signed two conflicting votes.", runbook: "docs/operations.md#tallystickmemberprovenfaulty"}
+  - name: TallystickMemberProvenFaulty stays quiet once the key is replaced
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_evidence_cases{member="a",group="0",peer="b"}', values: 1x30 0x30}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickMemberProvenFaulty, exp_alerts: []}
+
   - name: TallystickAppAbusingTags fires
     interval: 1m
     input_series:

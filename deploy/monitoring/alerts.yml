@@ -52,6 +52,13 @@ groups:
           summary: "{{ $labels.peer }} has sent {{ $labels.member }} what no honest node sends."
           runbook: docs/operations.md#tallystickpeermisbehaving
 
+      - alert: TallystickMemberProvenFaulty
+        expr: tallystick_evidence_cases > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} holds evidence that {{ $labels.peer }} signed two conflicting votes."
+          runbook: docs/operations.md#tallystickmemberprovenfaulty
+
       - alert: TallystickAppAbusingTags
         expr: tallystick_signatures_members_suspected > 0
         labels: {severity: warning}

@@ -3,10 +3,8 @@ package org.tallystick.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
@@ -15,6 +13,7 @@ import picocli.CommandLine.Command;
 @Command(name = "demo", description = "Take a guided tour on seven real node processes. It cleans up after itself.")
 final class DemoCommand implements Callable<Integer> {
     private static final int MEMBERS = 7;
+    private static final String LIAR = "org.tallystick.adversary.node.TwoFacedNodeMain";
 
     /** The tour is over before the optimizing compiler would pay off, and seven of them would crowd a laptop. */
     private static final List<String> SHORT_LIVED = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
@@ -26,7 +25,12 @@ final class DemoCommand implements Callable<Integer> {
                 Founding.onLoopback(folder, MEMBERS), Launch.standard().withJvmOptions(SHORT_LIVED));
         // As a hook, so that it also runs after a failure or Ctrl-C.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(exchange, folder)));
-        try (var tour = new Tour(exchange)) {
+        // Only ./tally in a checkout sets it. A release has no code that lies.
+        String liarClasspath = System.getProperty("tallystick.liar");
+        Launch liar = liarClasspath == null
+                ? null
+                : new Launch(LIAR, liarClasspath, SHORT_LIVED, List.of(folder.toString(), "" + Tour.FIRST_BANK));
+        try (var tour = new Tour(exchange, liar)) {
             tour.run();
         } catch (IllegalStateException e) {
             throw new CommandException(e.getMessage());
@@ -36,10 +40,8 @@ final class DemoCommand implements Callable<Integer> {
 
     private static void cleanUp(LocalExchange exchange, Path folder) {
         exchange.killAll();
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
+        try {
+            Folders.delete(folder);
         } catch (IOException e) {
             System.err.println("Please delete " + folder + " yourself: " + CommandException.describe(e));
         }

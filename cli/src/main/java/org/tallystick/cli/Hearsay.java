@@ -23,7 +23,9 @@ record Hearsay(int maxFaulty, List<String> accusers, List<String> shunners, List
                 maxFaulty,
                 those(
                         others,
-                        counting("peers.messages-rejected." + member).or(counting("peers.equivocations." + member))),
+                        counting("peers.messages-rejected." + member)
+                                .or(counting("peers.equivocations." + member))
+                                .or(counting("evidence.cases." + member))),
                 those(others, counting("peers.shunned." + member)),
                 those(
                         others,

@@ -1,9 +1,13 @@
 package org.tallystick.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 
@@ -31,6 +35,18 @@ final class MemberNotices implements MemberListener {
         } else if (standing == Standing.CURRENT && !told.isEmpty()) {
             told.clear();
             System.err.println("Using " + roster.memberName(member) + ".");
+        }
+    }
+
+    /** It is saved at once, as it must outlive the members' willingness to show it. */
+    @Override
+    public void onEvidence(Case found) {
+        System.err.println("Evidence: " + found.charge() + ". The members are being told.");
+        try {
+            Path file = Files.write(Path.of(found.fileName()), found.toFile(roster));
+            System.err.println("Check it with: tally verify " + file + " --roster FILE");
+        } catch (IOException e) {
+            System.err.println("It could not be saved here: " + CommandException.describe(e));
         }
     }
 

@@ -27,6 +27,8 @@ import picocli.CommandLine.ScopeType;
             ReceiptCommand.class,
             VerifyCommand.class,
             AnchorCommand.class,
+            ExportCommand.class,
+            AuditCommand.class,
             StatusCommand.class,
             DoctorCommand.class,
             KeysCommand.class,

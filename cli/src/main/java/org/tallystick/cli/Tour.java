@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -21,20 +24,27 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.client.offline.Verdict;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.evidence.Locker;
+import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
 
 /** The demo's story. Each step checks what it claims, so the demo fails if the exchange does not keep a promise. */
 final class Tour implements AutoCloseable {
     private static final int CUSTOMS = 0;
     private static final int NORTH_PORT = 1;
     private static final int SHIPPING_LINE = 3;
-    private static final int FIRST_BANK = 4;
+    static final int FIRST_BANK = 4;
     private static final int SECOND_BANK = 5;
 
     private static final String TOPIC = "customs-releases";
+    private static final String PAYMENTS = "duty-payments";
     private static final String RELEASE = "Release container MSKU-4711";
     private static final String FORGERY = "Release container MSKU-6666";
     private static final String SECOND_RELEASE = "Release container TGHU-0815";
@@ -42,12 +52,15 @@ final class Tour implements AutoCloseable {
     private static final Duration WAIT_FOR_REFUSAL = Duration.ofSeconds(3);
 
     private final LocalExchange exchange;
+    private final @Nullable Launch liar;
     private final Roster roster;
     private final TallyClient customs;
     private final long startNanos = System.nanoTime();
     private int step;
 
-    Tour(LocalExchange exchange) {
+    /** @param liar how to start first-bank's doctored node, if there is one */
+    Tour(LocalExchange exchange, @Nullable Launch liar) {
+        this.liar = liar;
         this.exchange = exchange;
         this.roster = exchange.roster();
         this.customs = connect(CUSTOMS, "release-desk", MemberListener.NONE);
@@ -55,7 +68,14 @@ final class Tour implements AutoCloseable {
 
     void run() throws IOException {
         heading("Seven organizations that do not trust each other each start a node.");
-        exchange.startAll();
+        for (LocalNode node : exchange.nodes()) {
+            if (liar != null && node.member() == FIRST_BANK) {
+                node.start(liar);
+            } else {
+                node.start();
+            }
+        }
+        exchange.nodes().forEach(node -> exchange.awaitCurrent(node.member()));
         say("Running: " + Text.memberNames(roster, IntStream.range(0, 7).boxed().toList()) + ".");
 
         heading("Customs publishes a release.");
@@ -65,6 +85,9 @@ final class Tour implements AutoCloseable {
 
         verifyAtBank(receipt);
         alterOneDisk();
+        if (liar != null) {
+            nameTheLiar(desk);
+        }
 
         heading("Two members are killed, one of them this partition's leader. The exchange carries on.");
         kill(NORTH_PORT);
@@ -116,6 +139,45 @@ final class Tour implements AutoCloseable {
                                         || change.reason() == MemberChange.Reason.LYING)),
                 "nobody noticed the damage");
         say("The damage was caught, and the forgery never reached the application.");
+    }
+
+    private void nameTheLiar(Publisher desk) throws IOException {
+        heading(
+                "first-bank runs doctored software. As a leader, it shows half the members one batch and half another.");
+        customs.createTopic(PAYMENTS, 3).join();
+        int ledByTheLiar = FIRST_BANK - customs.topic(PAYMENTS).join().firstPartition();
+        Receipt receipt = desk.send(
+                        OutgoingMessage.ofText(PAYMENTS, "Duty paid").withPartition(ledByTheLiar))
+                .join();
+        say("Neither finds a quorum. Another member takes over, and the message is logged once, at offset "
+                + receipt.offset() + ".");
+        for (LocalNode node : exchange.nodes()) {
+            if (node.member() != FIRST_BANK) {
+                exchange.await(
+                        node.member(),
+                        "holding evidence",
+                        _ -> evidenceAt(node.member()).isPresent());
+            }
+        }
+        byte[] file = Files.readAllBytes(evidenceAt(SECOND_BANK).orElseThrow());
+        say("The members compare what first-bank signed. All six others now hold evidence ("
+                + Text.count(file.length, "byte") + ").");
+        if (ProofFiles.check(file, roster) instanceof Verdict.OfEvidence(Case found)) {
+            expect(found.names().equals(roster.memberName(FIRST_BANK)), "the evidence names " + found.names());
+            say("It verifies offline: " + found.charge() + ".");
+        } else {
+            expect(false, "the evidence does not verify");
+        }
+    }
+
+    private Optional<Path> evidenceAt(int member) {
+        try (Stream<Path> files =
+                Files.list(exchange.folder().dataFolder(member).resolve(Locker.FOLDER))) {
+            return files.filter(file -> file.toString().endsWith(Case.FILE_SUFFIX))
+                    .findFirst();
+        } catch (IOException notYet) {
+            return Optional.empty();
+        }
     }
 
     private void loseTheQuorum() {

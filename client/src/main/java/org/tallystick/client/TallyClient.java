@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
@@ -23,6 +24,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
@@ -171,6 +173,17 @@ public final class TallyClient implements AutoCloseable {
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
     public CompletableFuture<Topic> topic(String name) {
         return call(() -> driver.engine.topic(name));
+    }
+
+    /** Exports logs with their proofs, and compares the members' copies. */
+    public Auditor auditor() {
+        return new Auditor(
+                this::roster, (group, member, question) -> call(() -> driver.engine.ask(group, member, question)));
+    }
+
+    /** Hands evidence to every member of its group, and says how many have taken it. */
+    public CompletableFuture<Integer> report(Case evidence) {
+        return call(() -> driver.engine.report(evidence));
     }
 
     public Governance governance() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
@@ -214,6 +215,32 @@ final class Chain {
             }
         }
         return null;
+    }
+
+    /** True if these linked batches hold, or start from, another batch at that height. */
+    static boolean contradict(List<Batch> batches, long height, Digest hash) {
+        long next = batches.isEmpty() ? -1 : height + 1 - batches.getFirst().height();
+        return next >= 0
+                && next <= batches.size()
+                && !hash.equals(
+                        next == 0
+                                ? batches.getFirst().header().parent()
+                                : batches.get((int) next - 1).hash());
+    }
+
+    /** True if a held batch and these linked ones are known to be on different branches. */
+    boolean areRivals(long height, Digest hash, List<Batch> end) {
+        Batch last = end.getLast();
+        if (height < end.getFirst().height() - 1) {
+            return contradict(Objects.requireNonNullElse(pathThrough(end), end), height, hash);
+        } else if (height <= last.height()) {
+            return contradict(end, height, hash);
+        }
+        Batch ancestor = heldAt(height, hash);
+        while (ancestor != null && ancestor.height() > last.height()) {
+            ancestor = heldParentOf(ancestor);
+        }
+        return ancestor != null && !ancestor.isSameAs(last);
     }
 
     /** Holds and backs the batch that follows the tip. Returns false if it was held already. */

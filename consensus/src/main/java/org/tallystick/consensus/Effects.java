@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -68,6 +69,9 @@ public interface Effects {
 
     /** The replica has certified a change of the roster. It must be stored, and told to all before anything more is sent. */
     default void rosterChanged(Roster roster) {}
+
+    /** The first evidence of its kind against some member. Keep it, and give it to {@link Replica#onEvidence} at each start. */
+    default void evidenceFound(Case found) {}
 
     /** Something that an operator would want in the log. These are rare. */
     void note(String event);

@@ -43,8 +43,9 @@ public final class HistoryServer {
         var ranges = new ArrayList<CertifiedRange>();
         var starts = new ArrayList<LogStart>();
         int bytes = 0;
+        int rangeBytes = query.id() == HistoryQuery.FOR_COMPARISON ? 1 : RANGE_BYTES;
         for (Height after : query.after()) {
-            Part part = read(after.partition(), after.height()).orElse(null);
+            Part part = read(after.partition(), after.height(), rangeBytes).orElse(null);
             if (part == null) {
                 continue;
             }
@@ -62,16 +63,17 @@ public final class HistoryServer {
 
     /** For a node of a child group, which gets nothing but the governance log. */
     public Optional<HistoryReply> governanceAfter(long height) {
-        return read(Catalog.GOVERNANCE_PARTITION, height).map(part -> new HistoryReply(0, List.of(part.range())));
+        return read(Catalog.GOVERNANCE_PARTITION, height, RANGE_BYTES)
+                .map(part -> new HistoryReply(0, List.of(part.range())));
     }
 
-    private Optional<Part> read(int partition, long afterHeight) {
+    private Optional<Part> read(int partition, long afterHeight, int softLimitBytes) {
         try {
             LogStart start = afterHeight < history.startHeight(partition)
                     ? history.logStart(partition).orElse(null)
                     : null;
             long from = start == null ? afterHeight : start.snapshot().height();
-            return history.read(partition, from, RANGE_BYTES).map(range -> new Part(anchors.addTo(range), start));
+            return history.read(partition, from, softLimitBytes).map(range -> new Part(anchors.addTo(range), start));
         } catch (DamagedHistoryException e) {
             onDamage.accept(e);
             return Optional.empty();

@@ -260,7 +260,7 @@ final class Ordering {
         // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.
         boolean isBacked = slot.backedAt == partition.chain.rewinds();
         List<Batch> path = isBacked && !isCertified ? List.of() : partition.chain.pathThrough(List.of(slot.batch));
-        if (path == null) {
+        if (path == null || !(slot.isAttested || partition.agreesWithItsCommit(List.of(slot.batch)))) {
             return;
         }
         if (!isBacked) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
@@ -86,6 +87,7 @@ final class Partition {
     private long preparedHeight;
 
     private long committedHeight;
+    private Digest committedHash;
     private long inheritedHeight;
     private @Nullable Ballots ballots;
 
@@ -116,6 +118,8 @@ final class Partition {
         preparedView = prepared.view();
         preparedHeight = prepared.height();
         committedHeight = stored.committed() == null ? 0 : stored.committed().height();
+        committedHash =
+                stored.committed() == null ? genesis.hash() : stored.committed().batchHash();
         // Its own last vote in this view, or a quorum's, shows where the view had got to.
         if (prepared.view() != view || !prepared.outranks(lock.leaf()) || !startFrom(prepared)) {
             startFromLock();
@@ -258,9 +262,22 @@ final class Partition {
         context.outbox.record(new JournalRecord.Prepared(leaf));
     }
 
+    long committedHeight() {
+        return committedHeight;
+    }
+
+    /**
+     * Always true unless more than f members collude. They can then fork the log, but by this rule they cannot get an honest
+     * replica's attestation for both branches, and so pass it off as one of themselves.
+     */
+    boolean agreesWithItsCommit(List<Batch> linked) {
+        return committedHeight <= certifiedHeight() || !chain.areRivals(committedHeight, committedHash, linked);
+    }
+
     void commit(Leaf leaf) {
         if (leaf.height() > committedHeight) {
             committedHeight = leaf.height();
+            committedHash = leaf.batchHash();
             context.outbox.record(new JournalRecord.Committed(leaf));
             if (id == Catalog.GOVERNANCE_PARTITION) {
                 context.effects.governanceCommitted(committedHeight);

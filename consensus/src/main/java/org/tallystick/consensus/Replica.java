@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.message.Charge;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Exhibit;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -28,6 +30,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.Waiting;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Refusal;
@@ -64,6 +67,7 @@ public final class Replica {
     private final Amnesia amnesia;
     private final Rejoins rejoins;
     private final Doubts doubts;
+    private final Detective detective;
     private final Retirements retirements;
     /** Null in group 0. */
     private final @Nullable GovernanceFollower follower;
@@ -87,13 +91,14 @@ public final class Replica {
         follower = seat.ordersGovernance() ? null : new GovernanceFollower(context, partitions, peers, heartbeats);
         relays = new Relays(context);
         requests = new Requests(context, partitions, patience, relays);
-        settlement = new Settlement(context, partitions, requests, heartbeats, accusations);
+        detective = new Detective(context);
+        settlement = new Settlement(context, partitions, requests, heartbeats, accusations, detective);
         rounds = new Rounds(seat.size());
         ordering = new Ordering(context, partitions, rounds, settlement);
         deferred = new DeferredProposals(context, ordering);
         proposer = new Proposer(context, partitions, rounds, ordering);
         catchUp = new CatchUp(context, partitions, heights, peers, settlement);
-        viewChanges = new ViewChanges(context, peers);
+        viewChanges = new ViewChanges(context, peers, detective);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
@@ -186,11 +191,20 @@ public final class Replica {
                         partition -> viewStarts.onLockChain(partition, chain, inspected.keysThrough(0)));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
+            case Charge _ -> detective.keep(inspected.proven());
+            case Exhibit exhibit ->
+                in(exhibit.vote().leaf().partition(), partition -> detective.onExhibit(sender, partition, exhibit));
+            case HistoryReply reply when reply.id() == HistoryQuery.FOR_COMPARISON -> detective.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 follow(reply);
                 catchUp.onReply(peer, reply);
             }
         }
+    }
+
+    /** Evidence that a client has brought, or that this node kept before its start. */
+    public void onEvidence(Case proven) {
+        detective.keep(proven);
     }
 
     /** An answer to {@link Effects#askParent}. */
@@ -332,6 +346,7 @@ public final class Replica {
             }
             amnesia.step();
             rejoins.step();
+            detective.step();
             handBack.step();
             handOver.step();
         }

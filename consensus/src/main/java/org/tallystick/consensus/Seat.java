@@ -16,7 +16,7 @@ public record Seat(Roster roster, int groupId, int member) {
     }
 
     public int size() {
-        return group().size();
+        return roster.members().size();
     }
 
     public int quorum() {

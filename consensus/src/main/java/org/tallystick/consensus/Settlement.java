@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -18,10 +19,17 @@ final class Settlement {
     private final Requests requests;
     private final Heartbeats heartbeats;
     private final Accusations accusations;
+    private final Detective detective;
     private long certifiedBatches;
 
     Settlement(
-            Context context, Partitions partitions, Requests requests, Heartbeats heartbeats, Accusations accusations) {
+            Context context,
+            Partitions partitions,
+            Requests requests,
+            Heartbeats heartbeats,
+            Accusations accusations,
+            Detective detective) {
+        this.detective = detective;
         this.accusations = accusations;
         this.context = context;
         this.partitions = partitions;
@@ -60,6 +68,9 @@ final class Settlement {
      * backs is shorter than the range or contradicts it, and may be dropped.
      */
     void skipTo(Partition partition, LogStart start, CertifiedRange next) {
+        if (!partition.agreesWithItsCommit(next.batches())) {
+            return;
+        }
         context.outbox.record(new JournalRecord.Skipped(start));
         partition.chain.skipTo(start);
         partition.hasFinishedSlots = true;
@@ -83,9 +94,14 @@ final class Settlement {
     boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough) {
         Leaf leaf = proof.leaf();
         noticeRival(partition, leaf);
+        noticeContradiction(partition, proof, batches);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
         List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
         if (path == null || (!path.isEmpty() && path.getLast().header().epoch() > keysThrough)) {
+            return false;
+        }
+        if (proof.phase() == Phase.ATTEST && !path.isEmpty() && !partition.agreesWithItsCommit(path)) {
+            detective.onContradicted(partition, Math.min(leaf.height(), partition.committedHeight()), proof, path);
             return false;
         }
         path.forEach(partition::hold);
@@ -98,6 +114,24 @@ final class Settlement {
         }
         partition.markChanged();
         return true;
+    }
+
+    /** Finds a height at which the proven batches differ from the certified head, or from what their view's leader sent here. */
+    private void noticeContradiction(Partition partition, QuorumProof proof, List<Batch> batches) {
+        ChainHead head = partition.chain.certified();
+        if (head.height() > 0 && Chain.contradict(batches, head.height(), head.hash())) {
+            detective.onContradicted(partition, head.height(), proof, batches);
+            return;
+        }
+        for (Slot slot : partition.slots) {
+            if (slot.leaf.view() == proof.leaf().view()
+                    && (slot.leaf.height() == proof.leaf().height()
+                            ? !slot.leaf.equals(proof.leaf())
+                            : Chain.contradict(batches, slot.leaf.height(), slot.leaf.batchHash()))) {
+                detective.onContradicted(partition, slot.leaf.height(), proof, batches);
+                return;
+            }
+        }
     }
 
     /** An honest leader proposes one batch for each view and height, across restarts too: see {@link Partition#mayPropose}. */

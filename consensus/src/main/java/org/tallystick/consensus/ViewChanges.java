@@ -17,12 +17,14 @@ final class ViewChanges {
 
     private final Context context;
     private final Peers peers;
+    private final Detective detective;
     private final long periodMicros;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
 
-    ViewChanges(Context context, Peers peers) {
+    ViewChanges(Context context, Peers peers, Detective detective) {
+        this.detective = detective;
         this.context = context;
         this.peers = peers;
         this.periodMicros = context.tuning.minPatienceMicros();
@@ -180,6 +182,9 @@ final class ViewChanges {
             ballots.ownAsk = new Ballots.Ask(view, blames, context.now);
             partition.noteAsked(view);
             context.outbox.say(new Statement.AskView(partition.id, view, blames));
+            if (blames) {
+                detective.onBlamingLeader(partition);
+            }
         }
     }
 

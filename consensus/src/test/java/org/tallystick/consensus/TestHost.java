@@ -1,10 +1,13 @@
 package org.tallystick.consensus;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.inspect.Inspected;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 
@@ -13,6 +16,7 @@ abstract class TestHost implements Effects {
     long absent;
     final Seat seat;
     final Inspector inspector;
+    final List<Case> cases = new ArrayList<>();
 
     TestHost(Seat seat, Inspector inspector) {
         this.seat = seat;
@@ -52,6 +56,11 @@ abstract class TestHost implements Effects {
 
     @Override
     public void standingChanged(Standing standing) {}
+
+    @Override
+    public void evidenceFound(Case found) {
+        cases.add(found);
+    }
 
     @Override
     public void note(String event) {}

@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ import org.tallystick.node.clients.ServingSupport;
 import org.tallystick.node.console.Console;
 import org.tallystick.node.console.Disclosure;
 import org.tallystick.node.console.Pulse;
+import org.tallystick.node.evidence.Locker;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.Routes;
 import org.tallystick.node.monitor.Monitoring;
@@ -188,15 +188,17 @@ public final class Node implements AutoCloseable {
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReads, serving);
+        var locker = new Locker(config.dataFolder(), inspector::roster, watch, statistics);
+        var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReads, locker, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
+        locker.load(seat.groupId()).forEach(replica::onEvidence);
         gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
         var vitals = new Vitals(seat, replicaThread.newInbox(), disk::waitingMicros, () -> isLeaving, statistics);
         vitals.start(watch);
         var pulse = new Pulse(serving, vitals);
         pulse.start(watch, statistics);
         var consoleSources = new Console.Sources(
-                keeper.latest(), store, List::of, replicaThread.newInbox(), vitals, pulse, statistics, serving);
+                keeper.latest(), store, locker::all, replicaThread.newInbox(), vitals, pulse, statistics, serving);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         Transport handshakes = own(Transport.prompt("handshakes", threads.clients()), Transport::close);

@@ -5,8 +5,10 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.evidence.Locker;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
@@ -24,6 +26,7 @@ record NodeEffects(
         ParentLinks parents,
         DiskThread disk,
         PeerReads peerReads,
+        Locker locker,
         Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
@@ -78,6 +81,11 @@ record NodeEffects(
     @Override
     public void rosterChanged(Roster roster) {
         self.learn(roster);
+    }
+
+    @Override
+    public void evidenceFound(Case found) {
+        locker.keep(found);
     }
 
     @Override

@@ -4,6 +4,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Problem;
@@ -12,9 +14,13 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Answers one connection's questions. An answer from the log covers all that was announced when it was asked for. */
 final class Queries {
+    /** Each may cost dozens of signature checks, and a client has no reason to bring more. */
+    private static final int MAX_ACCUSATIONS = 8;
+
     private final Session session;
     private final Shard shard;
     private boolean isAwaitingStatus;
+    private int accusations;
 
     Queries(Session session) {
         this.session = session;
@@ -124,6 +130,20 @@ final class Queries {
                 shard.settle();
             });
         });
+    }
+
+    void answer(ToNode.Accuse accusation) {
+        if (++accusations > MAX_ACCUSATIONS || session.isRevoked()) {
+            fail(accusation.id(), 0, session.isRevoked() ? Problem.FORBIDDEN : Problem.BUSY);
+            return;
+        }
+        try {
+            Case proven = shard.inspector.inspect(accusation.evidence());
+            shard.host.withReplica(replica -> replica.onEvidence(proven));
+            session.send(new ToClient.Pong(accusation.id()));
+        } catch (InvalidProofException e) {
+            session.drop("its evidence is false: " + e.getMessage());
+        }
     }
 
     private NodeStatus describe(ReplicaStatus replica, Map<Integer, Long> views) {

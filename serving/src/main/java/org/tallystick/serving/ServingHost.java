@@ -40,7 +40,7 @@ public interface ServingHost {
     /** What one turn certified, checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
     default void onLiveTraffic(int slices, long bytes) {}
 
-    /** Runs a short task on the replica's thread. A connection has at most one unfinished. Drops none. */
+    /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);
 
     /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */

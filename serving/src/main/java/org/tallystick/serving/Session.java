@@ -63,6 +63,7 @@ public final class Session {
             case ToNode.HeadQuery query -> queries.answer(query);
             case ToNode.HeadProofQuery query -> queries.answer(query);
             case ToNode.StatusQuery query -> queries.answer(query);
+            case ToNode.Accuse accusation -> queries.answer(accusation);
             case ToNode.Ping ping -> send(new ToClient.Pong(ping.id()));
         }
         shard.settle();

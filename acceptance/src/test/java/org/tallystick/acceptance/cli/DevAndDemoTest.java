@@ -96,6 +96,7 @@ class DevAndDemoTest {
                             "acknowledged at offset 0",
                             "first-bank verifies",
                             "The damage was caught",
+                            "It verifies offline: first-bank",
                             "kill -9",
                             "acknowledged at offset 1",
                             "no acknowledgement",

@@ -4,16 +4,20 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -127,6 +131,27 @@ public final class ClientEngine {
     /** Completes with the roster once the group is in it. */
     public CompletableFuture<Roster> addGroup(Charter charter) {
         return topics.addGroup(charter);
+    }
+
+    /** One member's answer to one question, unverified. It fails if the member gives none that can be decoded. */
+    public CompletableFuture<ToClient> ask(int group, int member, LongFunction<ToNode> question) {
+        var result = new CompletableFuture<ToClient>();
+        Link link = routes.main(group).linkTo(member);
+        link.ask(question, answer -> {
+            if (answer == null) {
+                context.fail(result, new ClientException(Failure.TIMED_OUT, link.failure));
+            } else {
+                context.complete(result, answer);
+            }
+        });
+        return result;
+    }
+
+    /** Hands evidence to every member of its group, and says how many have taken it. */
+    public CompletableFuture<Integer> report(Case found) {
+        var result = new CompletableFuture<Integer>();
+        context.forks.report(routes.main(found.evidence().group()), found, result::complete);
+        return result;
     }
 
     public Motions motions() {

@@ -26,6 +26,7 @@ import org.tallystick.ledger.roster.Roster;
 final class Context {
 
     final Agenda agenda = new Agenda();
+    final Forks forks = new Forks(this);
     final Identity identity;
 
     final ClientOptions options;

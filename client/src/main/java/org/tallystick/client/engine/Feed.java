@@ -268,8 +268,14 @@ final class Feed implements Traffic {
         try {
             cursor.verify(range, from.member);
         } catch (ClientException diverged) {
+            context.forks.investigate(route, range.first().height(), range);
             subscriber.stop(cursor, diverged);
             return;
+        } catch (InvalidProofException e) {
+            if (range.first().height() == cursor.height() + 1) {
+                context.forks.investigate(route, cursor.height(), range);
+            }
+            throw e;
         }
         take(cursor, range, bytes, from.source());
         if (bytes >= Backfill.TELLING_RANGE_BYTES) {

@@ -38,6 +38,9 @@ final class Link implements Network.Receiver {
 
     int changesOfStanding;
 
+    /** What ended it, as the rest of a sentence. */
+    String failure = "the connection was closed";
+
     private final Context context;
     private final Route route;
     private final Network.Connection connection;
@@ -180,6 +183,7 @@ final class Link implements Network.Receiver {
 
     void fail(Reason reason, String detail) {
         if (!isClosed) {
+            failure = reason == Reason.LYING ? "it sent damaged or forged data: " + detail : detail;
             close();
             route.onFailed(this, reason, detail);
         }

@@ -7,18 +7,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.ChainAudit;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
 /** Checks an export one part at a time, and says where in the file and in the log it first goes wrong. */
 final class ExportReader {
+    private static final int REMEMBERED_REQUESTS = 256;
+
     private final InputStream in;
     private final LongConsumer onProgress;
 
@@ -42,8 +46,9 @@ final class ExportReader {
             for (byte[] part = nextPart(); part.length > 0; part = nextPart()) {
                 CertifiedRange range = decode(part);
                 if (audit == null) {
-                    audit = new ChainAudit(
-                            setting.verifierFor(roster, range.first().header().group()), null);
+                    Verifier verifier =
+                            setting.verifierFor(roster, range.first().header().group());
+                    audit = new ChainAudit(() -> verifier, new SignatureCache(REMEMBERED_REQUESTS), null);
                 }
                 add(audit, range, position - part.length);
                 subject = "what follows " + ChainAudit.placeOf(range.last().header());

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
-import org.tallystick.ledger.proof.ChainAudit;
 import org.tallystick.ledger.roster.Roster;
 
 /** What a file proves. */

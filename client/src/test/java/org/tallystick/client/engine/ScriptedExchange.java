@@ -25,6 +25,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
@@ -77,6 +78,7 @@ final class ScriptedExchange {
         final List<Message> messages = new ArrayList<>();
         final List<ClientException> errors = new ArrayList<>();
         final List<Gap> gaps = new ArrayList<>();
+        final List<Case> cases = new ArrayList<>();
         int member = -1;
         long wakeAtMicros;
 
@@ -87,6 +89,11 @@ final class ScriptedExchange {
             engine = new ClientEngine(identity, options.withListener(this), network, new SplittableRandom(apps.size()));
             engine.setTime(nowMicros, wallMillis());
             apps.add(this);
+        }
+
+        @Override
+        public void onEvidence(Case found) {
+            cases.add(found);
         }
 
         PublisherEngine publisher() {

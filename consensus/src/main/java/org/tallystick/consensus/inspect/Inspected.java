@@ -3,8 +3,11 @@ package org.tallystick.consensus.inspect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.roster.Roster;
 
 /** A peer's message that has passed every check that needs no state. Only the {@link Inspector} makes one. */
@@ -17,6 +20,10 @@ public final class Inspected {
     BitSet admitted = new BitSet(0);
     List<Authentic> slices = List.of();
     boolean isProofOfMalice;
+
+    @Nullable
+    Case proven;
+
     List<Integer> keysThrough = List.of();
     private final List<Doubt> doubts = new ArrayList<>(0);
 
@@ -62,6 +69,11 @@ public final class Inspected {
     /** For a doubt: true if it has just made this node suspect the apps of the slice's member. */
     public boolean isProofOfMalice() {
         return isProofOfMalice;
+    }
+
+    /** For a charge: what it proves. */
+    public Case proven() {
+        return Objects.requireNonNull(proven);
     }
 
     void add(Doubt doubt) {

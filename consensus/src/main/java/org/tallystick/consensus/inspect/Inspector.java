@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Charge;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Exhibit;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
@@ -31,6 +33,8 @@ import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.Waiting;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -106,6 +110,12 @@ public final class Inspector {
         return publishers.fromClient(submission, topicChecksSignatures);
     }
 
+    /** Checks evidence, whoever has brought it. */
+    public Case inspect(Evidence evidence) throws InvalidProofException {
+        check(evidence.group() == seat.groupId(), "the evidence is about another group");
+        return evidence.verify(verifier());
+    }
+
     /** Checks a message from {@code sender}, whom the link has authenticated. */
     public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
         return inspect(verifier(), sender, message, publishers.tagsSuffice(message));
@@ -161,6 +171,8 @@ public final class Inspector {
                     verifier.verify(start);
                 }
             }
+            case Charge(Evidence evidence) -> result.proven = inspect(evidence);
+            case Exhibit(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
             case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
         }
         return result;

@@ -8,6 +8,9 @@ import org.tallystick.ledger.codec.ByteWriter;
 public record HistoryQuery(long id, List<Height> after) implements PeerMessage {
     public static final int MAX_PARTITIONS = 256;
 
+    /** A query with this ID wants certificates to compare, so each range of its answer ends at the first there is. */
+    public static final long FOR_COMPARISON = Long.MAX_VALUE;
+
     static final int TYPE = 10;
 
     @Override

@@ -18,6 +18,8 @@ public sealed interface PeerMessage extends Encodable
                 HistoryQuery,
                 HistoryReply,
                 Doubt,
+                Charge,
+                Exhibit,
                 Waiting {
     Lane lane();
 
@@ -41,6 +43,8 @@ public sealed interface PeerMessage extends Encodable
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
             case Doubt.TYPE -> Doubt.readBody(in);
+            case Charge.TYPE -> Charge.readBody(in);
+            case Exhibit.TYPE -> Exhibit.readBody(in);
             case Waiting.TYPE -> Waiting.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };

@@ -5,6 +5,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
@@ -147,6 +148,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Evidence against members of the node's group, which it keeps and passes on. Answered by {@link ToClient.Pong}. */
+    record Accuse(long id, Evidence evidence) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(20).i64(id).put(evidence);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read), in.u32());
@@ -162,6 +171,7 @@ public sealed interface ToNode extends Encodable {
             case 11 -> new CheckpointQuery(in.i64(), in.u32(), in.u64());
             case 12 -> new LocateTime(in.i64(), in.u32(), in.u64());
             case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
+            case 20 -> new Accuse(in.i64(), Evidence.read(in));
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Charge;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
@@ -23,6 +24,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
@@ -31,6 +33,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
 import org.tallystick.simulator.world.Founders;
@@ -225,6 +228,15 @@ public final class Auditor {
                         .forEachOrdered(statement -> onStatement(member, statement));
             case NewViews starts
             when cast.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
+            case Charge(Evidence evidence)
+            when cast.isHonest(member) -> {
+                for (SignedVote vote : evidence.first().votes()) {
+                    Invariant.NO_MEMBER_IS_FRAMED.require(
+                            !cast.isHonest(vote.signer()),
+                            () -> cast.nameOf(member) + " holds evidence against " + cast.nameOf(vote.signer()));
+                }
+                world.coverage().count(Milestone.LIAR_NAMED);
+            }
             case LockChain chain -> {
                 chain.batches().forEach(chronicle::add);
                 world.coverage().count(Milestone.LOCK_FETCHED);

@@ -36,6 +36,11 @@ public enum Invariant {
     NO_CONFLICTING_VOTES,
     /** Across restarts, an honest leader proposes one batch for each view and height, so none is taken for an equivocator. */
     NO_RIVAL_PROPOSALS,
+    /**
+     * Across restarts and lost disks, no two votes of an honest member are a double vote or two proposals, as evidence
+     * defines them, and no evidence names it. {@link #NO_CONFLICTING_VOTES} covers forks.
+     */
+    NO_MEMBER_IS_FRAMED,
     NO_STATEMENT_BEFORE_ITS_SYNC,
     NO_VOTE_BELOW_A_REPORTED_VIEW,
     COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES,

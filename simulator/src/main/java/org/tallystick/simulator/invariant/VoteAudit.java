@@ -14,6 +14,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
 import org.tallystick.simulator.world.Milestone;
@@ -31,6 +32,7 @@ final class VoteAudit {
         final Map<Long, Leaf> prepared = new HashMap<>();
         final Map<Long, Leaf> committed = new HashMap<>();
         final Map<Place, Leaf> proposed = new HashMap<>();
+        final Map<Place, Leaf> vouchedFor = new HashMap<>();
 
         @Nullable
         Leaf attested;
@@ -71,6 +73,11 @@ final class VoteAudit {
         Invariant.NO_VOTE_BELOW_A_REPORTED_VIEW.require(
                 phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
                 () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
+        if (phase != Phase.ATTEST || Succession.leader(leaf.partition(), leaf.view(), cast.size()) == member) {
+            Leaf first = voter.vouchedFor.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
+            Invariant.NO_MEMBER_IS_FRAMED.require(
+                    first == null || first.equals(leaf), () -> describe(member, phase, leaf) + " after " + first);
+        }
         switch (phase) {
             case PREPARE -> onPrepare(member, voter, leaf, certifiedHeight);
             case COMMIT -> onCommit(member, voter, leaf);

@@ -16,6 +16,7 @@ public enum Milestone {
     HISTORY_FETCHED,
     MESSAGE_REJECTED,
     MALICE_PROVEN,
+    LIAR_NAMED,
     RESTART,
     AMNESIA_FOUND,
     REJOINED,

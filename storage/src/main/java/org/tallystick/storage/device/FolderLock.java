@@ -3,10 +3,12 @@ package org.tallystick.storage.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.storage.StorageException;
 
 /** Keeps a second node out of a folder. The operating system lets go of it when the process ends, however it ends. */
@@ -43,6 +45,21 @@ final class FolderLock implements Closeable {
             HELD_BY_THIS_PROCESS.remove(real);
             throw e;
         }
+    }
+
+    /** Keeps nodes out until the channel is closed, and writes nothing. Null if no node has ever run in the folder. */
+    static @Nullable FileChannel share(Path folder) throws IOException {
+        if (!Files.exists(folder.resolve(FILE))) {
+            return null;
+        }
+        if (!HELD_BY_THIS_PROCESS.contains(folder.toRealPath())) {
+            var channel = FileChannel.open(folder.resolve(FILE), StandardOpenOption.READ);
+            if (channel.tryLock(0, Long.MAX_VALUE, true) != null) {
+                return channel;
+            }
+            channel.close();
+        }
+        throw new StorageException("The data folder " + folder + " is in use by a running node. Stop the node first.");
     }
 
     private static StorageException inUse(Path folder) {

@@ -29,8 +29,23 @@ public record Stamp(Digest exchange, int group, int member, long salt) {
         if (!disk.list().contains(FILE)) {
             return create(disk, new Stamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()));
         }
+        Stamp stamp = read(disk);
+        stamp.requireOwner(disk, seat);
+        if (!Arrays.equals(bytesOn(disk), stamp.encode())) {
+            stamp.writeTo(disk);
+        }
+        return stamp;
+    }
+
+    private static byte[] bytesOn(Disk disk) throws IOException {
         byte[] bytes = new byte[2 * COPY_BYTES];
         disk.read(FILE, 0, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    /** Whoever's it is. */
+    public static Stamp read(Disk disk) throws IOException {
+        byte[] bytes = bytesOn(disk);
         int from = Checksums.holds(bytes, 0, USED_BYTES) ? 0 : COPY_BYTES;
         var in = new ByteReader(ByteBuffer.wrap(bytes, from, USED_BYTES));
         if (!Checksums.holds(bytes, from, from + USED_BYTES) || in.i64() != MAGIC) {
@@ -43,12 +58,7 @@ public record Stamp(Digest exchange, int group, int member, long salt) {
                     Nothing was changed. Start the release that wrote it. Do not delete the folder: it holds this node's votes.\
                     """.formatted(disk.describe(FILE), version, VERSION));
         }
-        var stamp = new Stamp(Digest.read(in), in.u16(), in.u8(), in.i64());
-        stamp.requireOwner(disk, seat);
-        if (!Arrays.equals(bytes, stamp.encode())) {
-            stamp.writeTo(disk);
-        }
-        return stamp;
+        return new Stamp(Digest.read(in), in.u16(), in.u8(), in.i64());
     }
 
     private static Stamp create(Disk disk, Stamp stamp) throws IOException {

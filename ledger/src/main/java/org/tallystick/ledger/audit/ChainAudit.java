@@ -1,5 +1,6 @@
-package org.tallystick.ledger.proof;
+package org.tallystick.ledger.audit;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Authorship;
@@ -7,6 +8,9 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
@@ -24,14 +28,18 @@ public final class ChainAudit {
         }
     }
 
-    private final Verifier verifier;
-    private final SignatureCache requests = new SignatureCache(1024);
+    private final Supplier<Verifier> verifiers;
+    private final SignatureCache requests;
     private @Nullable ChainHead head;
     private @Nullable Extent extent;
 
-    /** @param start what the first batch must follow, or null if it may be anywhere */
-    public ChainAudit(Verifier verifier, @Nullable ChainHead start) {
-        this.verifier = verifier;
+    /**
+     * @param verifiers asked anew for each range, since the roster may change along the way
+     * @param start what the first batch must follow, or null if it may be anywhere
+     */
+    public ChainAudit(Supplier<Verifier> verifiers, SignatureCache requests, @Nullable ChainHead start) {
+        this.verifiers = verifiers;
+        this.requests = requests;
         this.head = start;
     }
 
@@ -41,6 +49,7 @@ public final class ChainAudit {
     }
 
     public void add(CertifiedRange range) throws InvalidProofException {
+        Verifier verifier = verifiers.get();
         BatchHeader first = extent == null ? range.first().header() : extent.first();
         long unsigned = extent == null ? 0 : extent.unsignedRecords();
         ChainHead before = head == null && first.height() == 1
@@ -55,10 +64,11 @@ public final class ChainAudit {
             }
             before = batch.head();
         }
-        boolean isConclusive = verifyCertificate(range);
+        boolean isConclusive = verifyCertificate(verifier, range);
         for (Batch batch : range.batches()) {
             for (Slice slice : batch.slices()) {
-                unsigned += isSigned(slice) ? 0 : slice.header().count();
+                unsigned +=
+                        isSigned(slice, verifier.roster()) ? 0 : slice.header().count();
             }
         }
         head = range.last().head();
@@ -66,7 +76,7 @@ public final class ChainAudit {
     }
 
     /** Returns false if it is good only on the word of retired keys. */
-    private boolean verifyCertificate(CertifiedRange range) throws InvalidProofException {
+    private static boolean verifyCertificate(Verifier verifier, CertifiedRange range) throws InvalidProofException {
         try {
             verifier.verify(range);
             return true;
@@ -81,8 +91,7 @@ public final class ChainAudit {
         }
     }
 
-    private boolean isSigned(Slice slice) {
-        Roster roster = verifier.roster();
+    private boolean isSigned(Slice slice, Roster roster) {
         AppId app = slice.header().publisher().app();
         Authorship authorship = slice.authorship();
         return app.member() < roster.members().size()

@@ -1,0 +1,131 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.audit.FolderAudit;
+import org.tallystick.transport.config.RosterFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "audit",
+        description = {
+            "Verify an export, a stopped node's data folder, or the live members against one another.",
+            "It says where and how anything differs, and exits 0 only if nothing does. It changes nothing in a folder."
+        })
+final class AuditCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "EXPORT|FOLDER",
+            arity = "0..1",
+            description = "Leave it out to audit the live members, as the app of --profile.")
+    private @Nullable Path subject;
+
+    @Option(
+            names = "--roster",
+            paramLabel = "FILE",
+            description = "For an export or a folder. It is all that the audit trusts, so use your own copy.")
+    private @Nullable Path rosterFile;
+
+    @Option(names = "--topic", paramLabel = "NAME", description = "Of the live members, compare only these topics.")
+    private List<String> topics = new ArrayList<>();
+
+    @Option(names = "--evidence", paramLabel = "DIR", description = "Where to save evidence of a fork. Default: here.")
+    private Path evidenceFolder = Path.of("");
+
+    @Mixin
+    private ProfileOptions profile = new ProfileOptions();
+
+    private final AuditReport report = new AuditReport();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (subject == null) {
+            return auditMembers();
+        }
+        if (rosterFile == null || !topics.isEmpty()) {
+            throw new CommandException("An export or a folder is audited whole, against --roster FILE.");
+        }
+        Roster roster = RosterFile.read(rosterFile);
+        return Files.isDirectory(subject) ? auditFolder(subject, roster) : Verdicts.print(subject, roster) ? 0 : 1;
+    }
+
+    private int auditFolder(Path folder, Roster roster) throws IOException {
+        Path scratch = Files.createTempDirectory("tallystick-audit-");
+        Optional<String> owner;
+        try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
+            owner = FolderAudit.run(folder, roster, scratch, report);
+        } finally {
+            Folders.delete(scratch);
+        }
+        return conclude(
+                folder + owner.map(name -> ", the data of " + name).orElse(""),
+                "A folder cannot show that it lacks nothing newer. For that, audit the live members.");
+    }
+
+    private int auditMembers() throws IOException, InterruptedException {
+        try (TallyClient client = profile.connect()) {
+            var logs = new ArrayList<AuditedLog>();
+            if (topics.isEmpty()) {
+                logs.add(AuditedLog.GOVERNANCE);
+                client.listTopics().join().topics().forEach(topic -> logs.addAll(AuditedLog.allOf(topic)));
+            }
+            topics.stream().distinct().forEach(name -> logs.addAll(AuditedLog.allOf(Topics.find(client, name, null))));
+            try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
+                client.auditor().compare(logs, report);
+            }
+            Roster roster = client.roster();
+            int exitCode = conclude(
+                    "the " + roster.members().size() + " members of " + roster.name(),
+                    "Each member served all of it, and all copies are the same.");
+            for (Case found : report.summary().cases()) {
+                Files.createDirectories(evidenceFolder.toAbsolutePath());
+                Path file = Files.write(evidenceFolder.resolve(found.fileName()), found.toFile(roster));
+                System.out.println("EVIDENCE  " + file + ": " + found.charge() + ". It was handed to "
+                        + Text.count(client.report(found).join(), "member") + ".");
+            }
+            return exitCode;
+        }
+    }
+
+    private int conclude(String what, String ifSound) {
+        AuditReport.Summary summary = report.summary();
+        boolean isSound = summary.problemCount() == 0;
+        System.out.println(Text.printable((isSound ? "SOUND  " : "NOT SOUND  ") + what));
+        summary.problems().stream().sorted().forEach(problem -> System.out.println("  " + Text.printable(problem)));
+        if (summary.problemCount() > summary.problems().size()) {
+            System.out.println("  And "
+                    + Text.count(summary.problemCount() - summary.problems().size(), "more problem") + ".");
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "Verified in %s: records %,d, batches %,d.%n",
+                Text.count(summary.partitions(), "partition"),
+                summary.records(),
+                summary.batches());
+        if (summary.unsignedRecords() > 0) {
+            System.out.println(Verdicts.unsigned(summary.unsignedRecords()));
+        }
+        if (summary.inconclusiveLogs() > 0) {
+            System.out.println(
+                    "In " + Text.count(summary.inconclusiveLogs(), "partition") + ": " + Verdicts.RETIRED_KEYS);
+        }
+        if (isSound) {
+            System.out.println(ifSound);
+        }
+        return isSound ? 0 : 1;
+    }
+}

@@ -1,0 +1,105 @@
+package org.tallystick.cli;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = "Write a stretch of a partition to one file, with the proofs that `tally audit` checks offline.")
+final class ExportCommand implements Callable<Integer> {
+    @Mixin
+    private ProfileOptions profile = new ProfileOptions();
+
+    @Parameters(paramLabel = "TOPIC")
+    private String topic = "";
+
+    @Option(names = "--partition", paramLabel = "P", description = "Needed if the topic has more than one.")
+    private @Nullable Integer partition;
+
+    @Option(
+            names = "--from",
+            paramLabel = "OFFSET",
+            description = "The first offset. Default: the oldest that is kept.")
+    private @Nullable Long from;
+
+    @Option(
+            names = "--to",
+            paramLabel = "OFFSET",
+            description = "The last offset. Default: the newest. Batches are written whole, so the file may hold"
+                    + " a few messages more at either end.")
+    private @Nullable Long to;
+
+    @Option(names = "--out", paramLabel = "FILE", required = true, description = "A new file.")
+    private Path out = Path.of("");
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        long first = Objects.requireNonNullElse(from, 0L);
+        long last = Math.min(Objects.requireNonNullElse(to, Long.MAX_VALUE), Retention.UNLIMITED);
+        if (first < 0 || last < first) {
+            throw new CommandException("Offsets count from 0, and --to cannot be below --from.");
+        }
+        try (TallyClient client = profile.connect()) {
+            Topic found = Topics.find(client, topic, partition);
+            if (partition == null && found.partitionCount() > 1) {
+                throw new CommandException(
+                        "The topic has " + found.partitionCount() + " partitions. Choose one with --partition.");
+            }
+            var log = AuditedLog.of(found, Objects.requireNonNullElse(partition, 0));
+            ChainAudit.Extent extent = export(client, log, first, last + 1);
+            System.out.println("Wrote " + out + ", from " + log.name() + ".\n" + Verdicts.describe(extent));
+            return isAllThatWasAsked(extent) ? 0 : 1;
+        }
+    }
+
+    private ChainAudit.Extent export(TallyClient client, AuditedLog log, long first, long end)
+            throws IOException, InterruptedException {
+        var report = new AuditReport();
+        ChainAudit.Extent extent = null;
+        OutputStream file = Files.newOutputStream(out, StandardOpenOption.CREATE_NEW);
+        try (var buffered = new BufferedOutputStream(file);
+                var _ = new ProgressBar("Exporting", report::fractionDone)) {
+            extent = client.auditor().export(log, first, end, buffered, report);
+        } finally {
+            report.summary().problems().forEach(problem -> System.err.println(Text.printable(problem)));
+            if (extent == null) {
+                Files.delete(out);
+            }
+        }
+        if (extent == null) {
+            throw new CommandException(
+                    "Nothing was written: " + log.name() + " has not reached these offsets, or they have expired.");
+        }
+        return extent;
+    }
+
+    private boolean isAllThatWasAsked(ChainAudit.Extent extent) {
+        boolean lacksStart = from != null && extent.first().firstOffset() > from;
+        boolean lacksEnd = to != null && extent.last().nextOffset() <= to;
+        if (lacksStart) {
+            System.err.println(
+                    "tally: The offsets below " + extent.first().firstOffset() + " have expired, and are not in it.");
+        }
+        if (lacksEnd) {
+            System.err.println("tally: The log has not reached offset " + to + ", so the file ends earlier.");
+        }
+        return !lacksStart && !lacksEnd;
+    }
+}

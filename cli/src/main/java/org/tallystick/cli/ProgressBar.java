@@ -1,0 +1,45 @@
+package org.tallystick.cli;
+
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+
+/** On stderr. A terminal gets one line that is redrawn; a log gets a line now and then, and none for a short task. */
+final class ProgressBar implements AutoCloseable {
+    private static final int WIDTH = 40;
+
+    private final boolean isTerminal =
+            System.console() != null && System.console().isTerminal();
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    private final String label;
+    private final DoubleSupplier fraction;
+    private volatile boolean isShown;
+
+    ProgressBar(String label, DoubleSupplier fraction) {
+        this.label = label;
+        this.fraction = fraction;
+        long periodMillis = isTerminal ? 100 : 5000;
+        thread.scheduleWithFixedDelay(this::draw, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    static String line(String label, double fraction) {
+        int filled = (int) (fraction * WIDTH);
+        return label + " [" + "#".repeat(filled) + ".".repeat(WIDTH - filled) + "] " + (int) (100 * fraction) + "%";
+    }
+
+    private void draw() {
+        isShown = true;
+        String line = line(label, fraction.getAsDouble());
+        System.err.print(isTerminal ? "\r" + line : line + "\n");
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+        if (isShown) {
+            draw();
+            System.err.print(isTerminal ? "\n" : "");
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.client.offline.Verdict;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/** Says what a file proves. */
+final class Verdicts {
+    static final String RETIRED_KEYS = "NOT CONCLUSIVE. It rests on keys that have since been retired, so whoever has"
+            + " obtained those could have made it. It is as good as the way in which it was kept.";
+
+    private static final int MAX_SHOWN_BYTES = 1024;
+
+    private Verdicts() {}
+
+    /** Returns true if the file is valid. */
+    static boolean print(Path file, Roster roster) {
+        Verdict verdict;
+        try {
+            verdict = check(file, roster);
+        } catch (IOException e) {
+            System.err.println("tally: " + file + " cannot be read: " + CommandException.describe(e));
+            return false;
+        }
+        String valid = "VALID  " + file + "\n";
+        System.out.println(
+                switch (verdict) {
+                    case Verdict.Invalid(String reason) -> "INVALID  " + file + ": " + Text.printable(reason) + ".";
+                    case Verdict.OfReceipt of ->
+                        valid + describe(of.receipt(), of.roster()) + caveat(of.isConclusive());
+                    case Verdict.OfExport of -> valid + describe(of.extent());
+                    case Verdict.OfEvidence of -> valid + describe(of.found());
+                });
+        if (verdict instanceof Verdict.Invalid) {
+            System.err.println("It proves nothing. It has been altered, or is not from the exchange of this roster.");
+        }
+        return !(verdict instanceof Verdict.Invalid);
+    }
+
+    private static Verdict check(Path file, Roster roster) throws IOException {
+        double size = Math.max(1, Files.size(file));
+        var done = new AtomicLong();
+        try (InputStream in = Files.newInputStream(file);
+                var _ = new ProgressBar("Checking", () -> Math.min(1, done.get() / size))) {
+            Verdict verdict = ProofFiles.check(in, roster, done::set);
+            done.set((long) size);
+            return verdict;
+        }
+    }
+
+    private static String caveat(boolean isConclusive) {
+        return isConclusive ? "" : "\n  " + RETIRED_KEYS;
+    }
+
+    static String describe(ChainAudit.Extent extent) {
+        BatchHeader first = extent.first();
+        ChainHead last = extent.last();
+        String offsets =
+                extent.records() == 0 ? "" : ", at offsets " + first.firstOffset() + " to " + (last.nextOffset() - 1);
+        return String.join(
+                        "\n",
+                        "  export of     " + Text.count(extent.records(), "message") + offsets + " of partition ID "
+                                + last.partition(),
+                        "  logged        " + Instant.ofEpochMilli(first.timeMillis()) + " to "
+                                + Instant.ofEpochMilli(last.timeMillis()),
+                        "  heights       " + first.height() + " to " + last.height() + ", with none missing",
+                        "  chain hash    " + last.hash())
+                + (extent.unsignedRecords() == 0 ? "" : "\n  " + unsigned(extent.unsignedRecords()))
+                + caveat(extent.isConclusive());
+    }
+
+    static String unsigned(long records) {
+        return Text.count(records, "record") + " in the log without a right signature, which the publisher can disown.";
+    }
+
+    private static String describe(Case found) {
+        return String.join(
+                        "\n",
+                        "  evidence that " + found.charge(),
+                        "  one vote      " + describe(found.evidence().first()),
+                        "  the other     " + describe(found.evidence().second()),
+                        "  signed with   "
+                                + found.culprits().stream().map(Verdicts::keyOf).collect(Collectors.joining(", "))
+                                + " in group " + found.evidence().group())
+                + caveat(found.isConclusive());
+    }
+
+    private static String keyOf(Case.Culprit culprit) {
+        return culprit.name() + "'s " + (culprit.isKeyRetired() ? "retired " : "") + "node key";
+    }
+
+    private static String describe(QuorumProof votes) {
+        Leaf leaf = votes.leaf();
+        return votes.phase() + " in view " + leaf.view() + " at height " + leaf.height() + " for " + leaf.batchHash();
+    }
+
+    private static String describe(Receipt receipt, Roster roster) {
+        // Seats may have changed hands since.
+        List<Member> then =
+                roster.lineage().membersIn(receipt.proof().batch().header().epoch());
+        AppId app = receipt.publisher().app();
+        return String.join(
+                "\n",
+                "  message       " + valueOf(receipt),
+                "  publisher     " + then.get(app.member()).name() + "/" + app.name() + ", instance "
+                        + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
+                "  logged at     offset " + receipt.offset() + " of partition ID " + receipt.partitionId() + " in "
+                        + roster.name() + ", " + Instant.ofEpochMilli(receipt.timeMillis()),
+                "  chain hash    " + receipt.chainHash(),
+                "  certified by  "
+                        + receipt.signers().stream()
+                                .sorted()
+                                .map(signer -> then.get(signer).name())
+                                .collect(Collectors.joining(", ")));
+    }
+
+    private static String valueOf(Receipt receipt) {
+        byte[] value;
+        try {
+            value = receipt.content().value();
+        } catch (MalformedException e) {
+            return "(" + Text.count(receipt.record().length, "byte") + " that are not a record)";
+        }
+        if (value == null || value.length <= MAX_SHOWN_BYTES) {
+            return Text.printable(value);
+        }
+        return Text.printable(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... (" + Text.count(value.length, "byte") + ")";
+    }
+}

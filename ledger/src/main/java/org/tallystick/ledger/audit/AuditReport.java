@@ -1,0 +1,86 @@
+package org.tallystick.ledger.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.Dossier;
+
+/** Fills up as an audit runs, so that another thread can show the progress. Thread-safe. */
+public final class AuditReport {
+    private static final int MAX_LISTED_PROBLEMS = 1000;
+
+    private final List<String> problems = new ArrayList<>();
+    private final Dossier dossier = new Dossier();
+    private long problemCount;
+    private long work;
+    private long workDone;
+    private long partitions;
+    private long batches;
+    private long records;
+    private long unsignedRecords;
+    private long inconclusiveLogs;
+
+    /** In any unit, such as bytes or heights. */
+    public synchronized void expect(long more) {
+        work += more;
+    }
+
+    public synchronized void advance(long by) {
+        workDone += by;
+    }
+
+    public synchronized double fractionDone() {
+        return work == 0 ? 0 : Math.min(1, (double) workDone / work);
+    }
+
+    public synchronized void onPartition() {
+        partitions++;
+    }
+
+    public synchronized void onVerified(ChainAudit.@Nullable Extent extent) {
+        if (extent != null) {
+            batches += extent.last().height() - extent.first().height() + 1;
+            records += extent.records();
+            unsignedRecords += extent.unsignedRecords();
+            inconclusiveLogs += extent.isConclusive() ? 0 : 1;
+        }
+    }
+
+    /** @param problem says where, and how */
+    public synchronized void onProblem(String problem) {
+        if (problemCount++ < MAX_LISTED_PROBLEMS) {
+            problems.add(problem);
+        }
+    }
+
+    public synchronized void onEvidence(Case found) {
+        dossier.add(found);
+    }
+
+    /**
+     * @param problems the first thousand
+     * @param inconclusiveLogs how many of the logs end in a certificate whose keys are mostly retired
+     */
+    public record Summary(
+            long partitions,
+            long batches,
+            long records,
+            long unsignedRecords,
+            long inconclusiveLogs,
+            long problemCount,
+            List<String> problems,
+            List<Case> cases) {}
+
+    public synchronized Summary summary() {
+        return new Summary(
+                partitions,
+                batches,
+                records,
+                unsignedRecords,
+                inconclusiveLogs,
+                problemCount,
+                List.copyOf(problems),
+                List.copyOf(dossier.cases()));
+    }
+}

@@ -1,0 +1,2 @@
+/** Checks a stopped node's data folder against the roster. */
+package org.tallystick.node.audit;
