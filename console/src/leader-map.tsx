@@ -8,7 +8,7 @@ import type { Live } from "./live.js";
 
 const FLASH_MILLIS = 3000;
 const FRAME_MILLIS = 80;
-const BAND_HEIGHT = 56;
+const BAND_HEIGHT = 49;
 const LEADERLESS = "#ff4d5e";
 const ASLEEP = "#39445a";
 

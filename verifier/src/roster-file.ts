@@ -1,6 +1,6 @@
 // "The roster file" in docs/protocol.md.
 
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { MOST_MEMBERS } from "./certificate.js";
 import { applyChange, readEpochProof } from "./changes.js";
 import { type Keys, type Member, Roster } from "./roster.js";
@@ -14,7 +14,7 @@ function field(object: unknown, name: string): unknown {
 
 function stringAt(object: unknown, name: string): string {
   const value = field(object, name);
-  must(typeof value === "string" && utf8ToBytes(value).length < 2 ** 16, `"${name}" is not a text`);
+  must(typeof value === "string", `"${name}" is not a text`);
   return value;
 }
 
@@ -75,6 +75,8 @@ export function readRoster(file: string): Roster {
     throw new Invalid("it is not JSON");
   }
   const name = stringAt(json, "name");
+  must(isName(name), "the exchange's name is not a name");
+  must([undefined, 1].includes(field(json, "version") as number), "it is of an unknown version");
   const members = listAt(json, "members").map(readMember);
   const groups = listAt(json, "groups").map(readGroup);
   must(4 <= members.length && members.length <= MOST_MEMBERS, "it does not have 4 to 31 members");
