@@ -13,7 +13,7 @@ export const AGREEMENT_KEY = new Uint8Array(32).fill(9);
 
 export const u64 = (value: bigint): Bytes =>
   Buffer.from(BigInt.asUintN(64, value).toString(16).padStart(16, "0"), "hex");
-export const list = (items: Bytes[]): Bytes => concat(u32(items.length), ...items);
+export const list = (items: Bytes[]): Bytes => Buffer.concat([u32(items.length), ...items]);
 export const sized = (bytes: Bytes): Bytes => concat(u32(bytes.length), bytes);
 export const upTo = (count: number): number[] => Array.from({ length: count }, (_, i) => i);
 

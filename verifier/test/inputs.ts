@@ -1,7 +1,6 @@
-// inputs.js SEED COUNT VECTORS
+// inputs.js SEED COUNT|vectors|limits FOLDER_OF_VECTORS
 //
 // Prints inputs with this verifier's answers, one JSON object a line, for SecondVerifierTest to put to the Java one.
-// With a count of 0 they are the vectors themselves.
 
 import { readFileSync, writeSync } from "node:fs";
 import { join } from "node:path";
@@ -11,6 +10,7 @@ import { Signer } from "./crafted.js";
 import { Dice, Flaws } from "./dice.js";
 import { ForgedExchange } from "./forged-exchange.js";
 import { forgeFile } from "./forged-files.js";
+import { filesAtLimits, flawlessExchange } from "./limits.js";
 
 const [seed, count, folder] = process.argv.slice(2) as [string, string, string];
 const dice = new Dice(seed);
@@ -79,12 +79,17 @@ function craftedSignature(): void {
   judgeSignature("crafted", "a crafted signature", key, message, signer.craftSignature(dice, message, key));
 }
 
-if (count === "0") {
+if (count === "limits") {
+  for (const { sort, about, file } of filesAtLimits()) {
+    judgeFile(sort, about, file, "forged-4", () => flawlessExchange().rosterFile());
+  }
+} else if (count === "vectors") {
   for (const { name, bytes, roster, rosterFile } of vectors) judgeFile("vector", name, bytes, roster, rosterFile);
   for (const { name, key, message, signature } of JSON.parse(read("ed25519.json").toString())) {
     judgeSignature("vector", name, Buffer.from(key, "hex"), Buffer.from(message, "hex"), Buffer.from(signature, "hex"));
   }
-}
-for (let i = 0; i < Number(count); i++) {
-  (i % 10 === 0 ? forgedFile : i % 20 === 1 ? craftedSignature : damagedVector)();
+} else {
+  for (let i = 0; i < Number(count); i++) {
+    (i % 10 === 0 ? forgedFile : i % 20 === 1 ? craftedSignature : damagedVector)();
+  }
 }

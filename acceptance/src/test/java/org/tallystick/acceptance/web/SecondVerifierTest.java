@@ -2,6 +2,8 @@ package org.tallystick.acceptance.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -39,7 +41,10 @@ import org.tallystick.transport.config.RosterFile;
  */
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class SecondVerifierTest {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxStringLength(32 << 20).build())
+            .build());
     private static final String SEED = System.getProperty("verifier.seed", "usual");
 
     /** The same on every machine, so that the inputs are too. Some of them come out alike, and count once. */
@@ -63,7 +68,7 @@ class SecondVerifierTest {
 
     @Test
     void bothAgreeOnEveryVector() throws Exception {
-        compare(0, 0);
+        compare(0, "vectors");
 
         assertThat(disagreements).isEmpty();
         assertThat(agreed.values().stream().mapToInt(count -> count).sum())
@@ -73,11 +78,11 @@ class SecondVerifierTest {
 
     @Test
     void bothAgreeOnAHundredThousandDamagedForgedAndCraftedInputs() throws Exception {
-        compare(0, 0);
+        compare(0, "vectors");
         int originals = distinctInputs.size();
         try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             List<Future<Integer>> shares = IntStream.range(0, SHARES)
-                    .mapToObj(share -> threads.submit(() -> compare(share, INPUTS_PER_SHARE)))
+                    .mapToObj(share -> threads.submit(() -> compare(share, "" + INPUTS_PER_SHARE)))
                     .toList();
             for (Future<Integer> share : shares) {
                 assertThat(share.get()).isEqualTo(INPUTS_PER_SHARE);
@@ -101,6 +106,14 @@ class SecondVerifierTest {
     }
 
     @Test
+    void bothDrawTheLimitsOnSizeAtTheSameByte() throws Exception {
+        compare(0, "limits");
+
+        assertThat(disagreements.values()).isEmpty();
+        assertThat(agreed).isEqualTo(Map.of("at a limit export", 6, "past a limit invalid", 6));
+    }
+
+    @Test
     void itsCommandGivesVerdictsAndNoStackTrace() throws Exception {
         String cli = "node verifier/dist/src/cli.js docs/vectors/roster-harbour-0.json ";
 
@@ -117,10 +130,9 @@ class SecondVerifierTest {
     }
 
     /** Returns how many inputs there were. */
-    private int compare(int share, int count) throws IOException, InterruptedException {
+    private int compare(int share, String which) throws IOException, InterruptedException {
         Path errors = folder.resolve("errors-" + share);
-        Process other = new ProcessBuilder(
-                        "node", "verifier/dist/test/inputs.js", SEED + share, "" + count, "docs/vectors")
+        Process other = new ProcessBuilder("node", "verifier/dist/test/inputs.js", SEED + share, which, "docs/vectors")
                 .directory(NodeJs.ROOT.toFile())
                 .redirectError(errors.toFile())
                 .start();
