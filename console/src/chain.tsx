@@ -24,7 +24,6 @@ function Signers({ batch }: { batch: Link }) {
           </span>
         ),
       )}
-      {batch.certifiedAtHeight > batch.height && <span class="faint">through height {batch.certifiedAtHeight}</span>}
     </div>
   );
 }
@@ -39,6 +38,7 @@ function Batch({ batch, isGovernance }: { batch: Link; isGovernance: boolean }) 
           <span class="faint">
             after <code title={batch.parent}>{batch.parent.slice(0, 12)}</code> · {moment(batch.timeMillis)} ·{" "}
             {batch.records ? count(batch.records, "message") : "a checkpoint"}, {bytes(batch.bytes)}
+            {batch.certifiedAtHeight > batch.height && ` · signed at ${whole(batch.certifiedAtHeight)}`}
           </span>
         </span>
         <Signers batch={batch} />
