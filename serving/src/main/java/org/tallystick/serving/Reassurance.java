@@ -4,7 +4,7 @@ import java.util.Collection;
 import org.tallystick.ledger.wire.ToClient;
 
 /**
- * Keeps a shard's publishers from making an overload worse. To a client, a full exchange looks like a slow or frozen member,
+ * Keeps a shard's clients from making an overload worse. To a client, a full exchange looks like a slow or frozen member,
  * and thousands would resend and move at once. So they are shown that other members' clients wait just as long.
  */
 final class Reassurance {
@@ -62,9 +62,13 @@ final class Reassurance {
         shard.settle();
     }
 
+    /** Readers would take a strained node's pauses for a freeze. A flood alone must not make them slow to notice one. */
     private void tell(Reply notice) {
+        boolean isStrained = mainDoor.isStrained();
         for (Session session : sessions) {
-            if (session.publishing.intake.hasWaitedSince(shard.nowMicros - LATELY_MICROS) && session.isWritable()) {
+            boolean isConcerned = session.publishing.intake.hasWaitedSince(shard.nowMicros - LATELY_MICROS)
+                    || (isStrained && session.subscriptions.isReading());
+            if (isConcerned && session.isWritable()) {
                 session.send(notice);
             }
         }

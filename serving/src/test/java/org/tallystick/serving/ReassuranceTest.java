@@ -31,6 +31,8 @@ class ReassuranceTest {
     @Test
     void onlyThoseWhoWaitAreToldAndOnlyOnceAQuorumWaits() {
         FakeClient idle = node.connect(node.bank);
+        FakeClient reader = node.connect(node.bank);
+        reader.subscribe(1, 0);
         publisher.publish(slice);
         node.serving.waitReported(node.reportOf(1, 700));
         node.runFor(2 * SECOND);
@@ -45,6 +47,7 @@ class ReassuranceTest {
         assertThat(publisher.received(ToClient.Crowded.class).getFirst().reports())
                 .extracting(WaitReport::signer)
                 .containsExactly(0, 1, 3);
+        assertThat(reader.received(ToClient.Crowded.class)).hasSize(1);
         assertThat(idle.received(ToClient.Crowded.class)).isEmpty();
     }
 
