@@ -45,6 +45,12 @@ them. No leader changed in any. The p99 is of all 52 s after the warm-up.
 The backlog cleared within 4 s of the cap's end in all but the first. With 400 publishers the median message waited 2 s at worst. The tail
 is one publisher with 15% of the traffic. It is probably held by its own 4 MiB in flight, since a slice took about a second; that was not shown.
 
+**Short of processors as well, it is not solved.** Two more runs (25,000 a second, all clients, 70%) met a machine so busy with other work
+that they were seconds behind before the cap. The first had a p99 of 8.3 s and no leader change, but 7,126 moves for pauses of about 0.2 s,
+probably by subscribers, who got no notice then. The second had 41 s, 2,755 sends unanswered and about 1,700 leader changes: up to four
+nodes at once called themselves behind, and sent 8,726 clients away. Nodes stayed under 2 GB. A node now tolerates a lag of twice the
+wait that its peers report. That change has a test, and no measurement yet.
+
 ## What else fed it
 
 - *The door leaked.* A slice stopped counting after 1.2 s, so the slower the exchange, the more was let in. Now one slice probes.

@@ -177,10 +177,12 @@ final class CatchUp {
      * catching up again, which sends them elsewhere. Delay alone is not enough for that, because liars can cause some.
      */
     private void ownUpIfOutrun() {
+        // Where the others' clients wait longer than this node lags, sending them more would only deepen the overload.
+        long toleratedMicros = LAST_LAP_MICROS + 2 * peers.sharedWaitMicros();
         List<Peer> ahead = peers.others().stream()
                 .filter(peer -> peers.isAlive(peer.member) && peer.isCaughtUpWith())
                 .filter(peer ->
-                        peer.claims.values().stream().anyMatch(claim -> context.since(claim.since) > LAST_LAP_MICROS))
+                        peer.claims.values().stream().anyMatch(claim -> context.since(claim.since) > toleratedMicros))
                 .toList();
         if (ahead.size() > context.seat.maxFaulty()) {
             ahead.forEach(this::aimAtLatest);

@@ -38,6 +38,11 @@ final class Peer {
     /** When it last sent something that no honest node would. */
     long rejectedAt = Context.NEVER;
 
+    /** How long it last said that its clients wait, and when. */
+    long waitMicros;
+
+    long waitReportedAt = Context.NEVER;
+
     // From its latest heartbeat.
     long accused;
     boolean rejectsThisNode;

@@ -14,6 +14,9 @@ final class Peers {
     /** How long a message that failed inspection is held against its sender. */
     private static final long REJECTION_MICROS = 10_000_000;
 
+    /** A node whose clients wait says so twice a second. */
+    private static final long WAIT_REPORT_MICROS = 3_000_000;
+
     private final Context context;
     private final Patience patience;
     private final Accusations accusations;
@@ -201,6 +204,18 @@ final class Peers {
 
     long unfit() {
         return unfit;
+    }
+
+    void onWaitReported(Peer peer, int waitMillis) {
+        peer.waitMicros = waitMillis * 1000L;
+        peer.waitReportedAt = context.now;
+    }
+
+    /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
+    long sharedWaitMicros() {
+        return highest(
+                context.seat.quorum() - 1,
+                peer -> context.since(peer.waitReportedAt) < WAIT_REPORT_MICROS ? peer.waitMicros : 0);
     }
 
     /** The value that {@code rank} of the other members reach. */

@@ -165,7 +165,10 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case Doubt _ -> {}
-            case Waiting waiting -> context.effects.waitReported(waiting.report());
+            case Waiting waiting -> {
+                peers.onWaitReported(peer, waiting.report().waitMillis());
+                context.effects.waitReported(waiting.report());
+            }
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
