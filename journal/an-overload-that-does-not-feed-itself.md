@@ -49,7 +49,8 @@ is one publisher with 15% of the traffic. It is probably held by its own 4 MiB i
 that they were seconds behind before the cap. The first had a p99 of 8.3 s and no leader change, but 7,126 moves for pauses of about 0.2 s,
 probably by subscribers, who got no notice then. The second had 41 s, 2,755 sends unanswered and about 1,700 leader changes: up to four
 nodes at once called themselves behind, and sent 8,726 clients away. Nodes stayed under 2 GB. A node now tolerates a lag of twice the
-wait that its peers report. That change has a test, and no measurement yet.
+wait that its peers report. A third run, as starved, then had 28 s, no leader change, no such node and every send answered. But
+7,254 clients still left a member as silent or slow, and a node reached 2,182 MB.
 
 ## What else fed it
 
