@@ -150,7 +150,7 @@ final class Accusations {
         account.doublings = isRelapse ? Math.min(account.doublings + 1, MAX_DOUBLINGS) : 0;
         account.accusedUntil = context.now + (SENTENCE_MICROS << account.doublings);
         account.slowWindows = 0;
-        context.effects.note("This node asks that " + context.seat.roster().memberName(member)
+        context.effects.note("This node asks that " + context.epochs.roster().memberName(member)
                 + " lead nothing for a while: " + charge + ".");
     }
 }

@@ -58,7 +58,7 @@ final class Amnesia {
         if (seen != null && seen.boot() != context.boot && seen.counter() > counterAtStart) {
             if (!wasFound) {
                 context.effects.note("This node's disk is empty or older than its last vote, as "
-                        + context.seat.roster().memberName(member)
+                        + context.epochs.roster().memberName(member)
                         + " has shown. It will catch up, then rejoin each partition before it votes there.");
                 begin();
             }

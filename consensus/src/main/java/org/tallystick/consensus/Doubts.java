@@ -46,7 +46,7 @@ final class Doubts {
      */
     void onProofOfMalice(Doubt doubt) {
         context.effects.note("The app " + doubt.header().publisher().app().name() + " of "
-                + context.seat.roster().memberName(doubt.issuer())
+                + context.epochs.roster().memberName(doubt.issuer())
                 + " put a good tag on a bad signature, which only its own keys can do. No other app's messages are"
                 + " harmed. This node checks the signatures of all that member's apps for an hour. Tell its operator.");
         for (Partition partition : partitions.all()) {
