@@ -26,4 +26,17 @@ sends the proofs ahead of any frame, at the cost of one comparison a frame, and 
 **Counters.** An ejected member could have signed the highest counter there is and left its successor none, and a leaked key could have faked amnesia
 at every restart. Each key now has its own range.
 
-**The simulator** has a mode for all this, `--rosters`, which leaves the other modes' seeds as they were.
+**What a change costs.** Seven real nodes with one down, 6,070 partitions of which 70 had about 200 messages a second between them, on a machine
+that was busy with other work (load average 64 to 150). Three nodes' keys were rotated in turn, in each of two runs. Each change took about 7,000 batches, the
+messages' included, and no publish failed. The first of each run met code that was not compiled yet.
+
+| | First change | Second | Third | Before any |
+|---|---|---|---|---|
+| Complete after | 13.7 s; 7.4 s | 5.8 s; 6.3 s | 5.3 s; 5.4 s | |
+| Slowest acknowledgement | 10.6 s; 2.3 s | 0.8 s; 1.0 s | 0.6 s; 0.4 s | 1.7 s; 0.3 s |
+
+Seals go out at the pace of the sweep for checkpoints, about 5,000 a second. A change has not been measured at the peak's load.
+
+**The simulator** has a mode for all this, `--rosters`, which leaves the other modes' seeds as they were. Of seeds 1 to 2,000, one failed: a node
+whose disk counted as short of time never sorted a kept file, and so held more than the check on freed space allows. With three groups, 400 passed. The four
+planted bugs were caught at seeds 1, 4, 21 and 34.
