@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.io.Console;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +12,7 @@ final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 40;
 
     private final boolean isTerminal =
-            System.console() != null && System.console().isTerminal();
+            Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final String label;
     private final DoubleSupplier fraction;
