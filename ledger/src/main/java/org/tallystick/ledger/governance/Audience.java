@@ -1,11 +1,9 @@
 package org.tallystick.ledger.governance;
 
+import java.nio.CharBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -26,21 +24,30 @@ public final class Audience implements Encodable {
     public static final Audience EVERYONE = of(ALL);
     public static final Audience NOBODY = of();
 
-    private final List<String> entries;
+    /**
+     * The sorted entries, with commas between. Every replayer keeps every proposal for ever, so a list must take little more
+     * memory than it does in the log, and showing it must copy nothing.
+     */
+    private final String text;
+
+    private final int[] ends;
     private final boolean isEveryone;
-    private final Map<String, Set<String>> appsByMember = new HashMap<>();
 
     private Audience(List<String> entries) {
         MalformedException.require(entries.size() <= MAX_ENTRIES, "a list of apps may have 256 entries");
-        this.entries = entries;
         isEveryone = entries.equals(List.of(ALL));
-        for (String entry : isEveryone ? List.<String>of() : entries) {
-            String[] names = entry.split("/", 2);
+        text = String.join(",", entries);
+        ends = new int[entries.size()];
+        for (int i = 0; i < ends.length; i++) {
             MalformedException.require(
-                    Arrays.stream(names).allMatch(Names::isValid),
+                    isEveryone || Arrays.stream(entries.get(i).split("/", 2)).allMatch(Names::isValid),
                     "a list of apps is '*' alone, or has entries such as MEMBER and MEMBER/APP");
-            appsByMember.computeIfAbsent(names[0], member -> new HashSet<>()).add(names.length == 1 ? ALL : names[1]);
+            ends[i] = startOf(i) + entries.get(i).length();
         }
+    }
+
+    private int startOf(int entry) {
+        return entry == 0 ? 0 : ends[entry - 1] + 1;
     }
 
     public static Audience of(String... entries) {
@@ -52,7 +59,9 @@ public final class Audience implements Encodable {
     }
 
     public List<String> entries() {
-        return entries;
+        return IntStream.range(0, ends.length)
+                .mapToObj(i -> text.substring(startOf(i), ends[i]))
+                .toList();
     }
 
     public boolean isEveryone() {
@@ -60,53 +69,71 @@ public final class Audience implements Encodable {
     }
 
     public boolean includes(String member, String app) {
-        if (isEveryone) {
-            return true;
+        return isEveryone || lists(member) || lists(member + "/" + app);
+    }
+
+    private boolean lists(String entry) {
+        int low = 0;
+        int high = ends.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int order = CharSequence.compare(entry, CharBuffer.wrap(text, startOf(middle), ends[middle]));
+            if (order == 0) {
+                return true;
+            }
+            if (order < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
         }
-        Set<String> apps = appsByMember.get(member);
-        return apps != null && (apps.contains(ALL) || apps.contains(app));
+        return false;
     }
 
     /** True if it has no app that the other lacks, whatever apps and members may come. */
     public boolean isWithin(Audience other) {
-        return isEveryone
-                ? other.isEveryone
-                : appsByMember.entrySet().stream()
-                        .allMatch(entry ->
-                                entry.getValue().stream().allMatch(app -> other.includes(entry.getKey(), app)));
+        return other.isEveryone
+                || entries().stream().allMatch(entry -> other.lists(entry) || other.lists(memberIn(entry)));
     }
 
     /** The members that it names. */
     Stream<String> members() {
-        return appsByMember.keySet().stream().sorted();
+        return isEveryone
+                ? Stream.empty()
+                : entries().stream().map(Audience::memberIn).distinct().sorted();
+    }
+
+    private static String memberIn(String entry) {
+        return entry.split("/", 2)[0];
     }
 
     public static Audience read(ByteReader in) {
         List<String> entries = in.list(MAX_ENTRIES, entry -> entry.string(2 * Names.MAX_LENGTH + 1));
         Audience audience = of(entries);
-        MalformedException.require(audience.entries.equals(entries), "a list of apps must be sorted, without repeats");
-        return audience.isEveryone ? EVERYONE : audience;
+        MalformedException.require(
+                audience.entries().equals(entries), "a list of apps must be sorted, without repeats");
+        return audience.isEveryone ? EVERYONE : entries.isEmpty() ? NOBODY : audience;
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u32(entries.size());
-        entries.forEach(out::string);
+        out.u32(ends.length);
+        entries().forEach(out::string);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Audience that && entries.equals(that.entries);
+        return other instanceof Audience that && text.equals(that.text);
     }
 
     @Override
     public int hashCode() {
-        return entries.hashCode();
+        return text.hashCode();
     }
 
     /** A bracket is in no name, so no member can be called so as to be mistaken for either. */
     @Override
     public String toString() {
-        return isEveryone ? "(everyone)" : entries.isEmpty() ? "(nobody)" : String.join(",", entries);
+        return isEveryone ? "(everyone)" : text.isEmpty() ? "(nobody)" : text;
     }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -287,6 +290,46 @@ class DecisionsTest {
             assertThat(log(PORT, out -> out.raw(cut))).hasSize(1);
         }
         assertThat(catalog.decisions().all()).isEmpty();
+    }
+
+    @Test
+    void shortProposalsAboutALongListDoNotEachKeepACopyOfIt() {
+        var many = Audience.of(IntStream.range(0, Audience.MAX_ENTRIES)
+                .mapToObj(i -> "port/" + "a".repeat(240) + i)
+                .toList());
+        log(PORT, new CreateTopic("t", 1, Retention.DEFAULT, false, 1, new Access(many, many)));
+        for (int i = 0; i < 100; i++) {
+            propose(
+                    PORT,
+                    new SetAccess("t", Right.READ, Audience.NOBODY),
+                    new SetAccess("t", Right.PUBLISH, Audience.NOBODY));
+        }
+
+        Set<String> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+        catalog.decisions().all().forEach(decision -> decision.differences().forEach(line -> kept.add(line.before())));
+        assertThat(kept.stream().mapToInt(String::length).sum()).isLessThanOrEqualTo(2 * many.encode().length);
+    }
+
+    @Test
+    void aListHoldsExactlyWhatItNamesThoughNamesBeginAlike() {
+        List<String> all = List.of("port", "port.north", "port-x/a", "port/a", "port/ab", "port.north/a", "por/ta");
+        for (int subset = 0; subset < 1 << all.size(); subset++) {
+            int chosen = subset;
+            List<String> entries = all.stream()
+                    .filter(entry -> (chosen >> all.indexOf(entry) & 1) == 1)
+                    .toList();
+            var audience = Audience.of(entries);
+            for (String member : List.of("por", "port", "port-x", "port.north")) {
+                assertThat(Audience.of(member).isWithin(audience)).isEqualTo(entries.contains(member));
+                for (String app : List.of("a", "ab", "ta")) {
+                    boolean isListed = entries.contains(member) || entries.contains(member + "/" + app);
+                    assertThat(audience.includes(member, app)).isEqualTo(isListed);
+                    assertThat(Audience.of(member + "/" + app).isWithin(audience))
+                            .isEqualTo(isListed);
+                }
+            }
+            assertThat(Audience.EVERYONE.isWithin(audience)).isFalse();
+        }
     }
 
     private Motion motionOf(int proposer, Change... changes) {
