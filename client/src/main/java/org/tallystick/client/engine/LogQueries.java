@@ -160,9 +160,17 @@ public final class LogQueries {
                 }
                 return latest.lastOffset < 0
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : receiptAt(name, latest.lastOffset);
+                        : unlessTrimmed(place, latest.lastOffset);
             });
         });
+    }
+
+    /** The offset is proven, so heads that lag behind it are no reason to say that nothing is there. */
+    private CompletableFuture<Optional<Receipt>> unlessTrimmed(Place place, long offset) {
+        return span(place)
+                .thenCompose(span -> offset < span.start().nextOffset()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : receiptAt(place, offset).thenApply(Optional::of));
     }
 
     private final class LatestSlice implements Survey.Inquiry {

@@ -6,6 +6,7 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange.App;
@@ -109,6 +110,19 @@ class ReadingHistoryTest {
 
         assertThat(reader.texts()).containsExactly("e", "h");
         assertThat(reader.gaps).hasSize(1).allMatch(gap -> gap.fromOffset() == 5 && gap.toOffset() == 7);
+    }
+
+    @Test
+    void aLastMessageThatIsProvenIsNotTakenForExpiredWhereHeadsLag() {
+        App writer = exchange.app();
+        exchange.await(writer.publisher().send(ScriptedExchange.text("saved")));
+        exchange.runFor(1_000);
+        exchange.nodes.subList(0, 6).forEach(node -> node.hidesTheLast(FIRST_ID, 1));
+
+        var last = writer.engine.queries().lastOf(FIRST, 0);
+        exchange.runFor(5_000);
+
+        assertThat(last.getNow(Optional.empty())).isPresent();
     }
 
     @Test
