@@ -62,6 +62,9 @@ class OverloadTest extends Story {
         // By now it includes what is written and not yet acknowledged, which is no loss of speed.
         long backlogBefore = backlog();
         trade(20);
+        assertThat(backlog() / (25.0 * MESSAGES_PER_SECOND))
+                .as("with the onset")
+                .isBetween(0.2, 0.33);
         assertThat((backlog() - backlogBefore) / (20.0 * MESSAGES_PER_SECOND)).isBetween(0.2, 0.33);
 
         disk.setSpeed(FAST);

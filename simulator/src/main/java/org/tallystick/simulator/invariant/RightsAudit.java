@@ -7,7 +7,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -50,6 +52,10 @@ public final class RightsAudit {
 
     void onCertified(Batch batch) {
         long named = batch.header().governanceHeight();
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
+            latest().historyOf(batch.partition()).ifPresent(topic -> checkRetention(batch, checkpoint, topic));
+        }
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             Invariant.ONLY_ALLOWED_PUBLISHERS.require(
@@ -66,6 +72,20 @@ public final class RightsAudit {
                         () -> Describe.slice(header) + " was proposed long after its publisher had lost the right");
             }
         }
+    }
+
+    /** A trim is judged by the retention at the height that its leader names, so that must not be one long replaced. */
+    private void checkRetention(Batch batch, Checkpoint checkpoint, TopicHistory topic) {
+        long head = catalog.head().height();
+        long lastInForce = head;
+        while (lastInForce > 0 && !topic.at(lastInForce).retention().equals(checkpoint.retention())) {
+            lastInForce--;
+        }
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                lastInForce == head
+                        || cast.isQuorumWithLiars(
+                                honestUnawareOf(lastInForce + 1, chronicle.firstSeenMillis(batch) - GRACE_MILLIS)),
+                () -> Describe.batch(batch) + " was proposed long after its retention had been replaced");
     }
 
     private long honestUnawareOf(long height, long atMillis) {
