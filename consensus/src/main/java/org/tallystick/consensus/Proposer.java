@@ -31,17 +31,19 @@ final class Proposer {
     private final Partitions partitions;
     private final Rounds rounds;
     private final Ordering ordering;
+    private final Requests requests;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
     /** Ready but for a sync. Without it, a power cut could make this leader propose one height twice, as a liar does. */
     private final List<Partition> unsynced = new ArrayList<>();
 
     private final Pacer pacer;
 
-    Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering) {
+    Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering, Requests requests) {
         this.context = context;
         this.partitions = partitions;
         this.rounds = rounds;
         this.ordering = ordering;
+        this.requests = requests;
         this.pacer = new Pacer(context.pace::micros, 2);
     }
 
@@ -181,6 +183,7 @@ final class Proposer {
 
     /** Takes each publisher's next slices. Those that filled a batch go to the back of the line for the next. */
     private List<Submission> choose(Partition partition) {
+        requests.dropIndebted(partition);
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
         Sequences sequences = partition.chain.sequences();
@@ -191,7 +194,7 @@ final class Proposer {
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
-                if (!partitions.rights.allows(partition, entry.getKey().app(), governanceHeight)
+                if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
                         || !quotas.admit(next.header())) {
                     break;
                 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Rules;
@@ -20,6 +21,9 @@ import org.tallystick.ledger.roster.AppId;
  *
  * <p>A debt is measured in the time that it takes to pay off. Replicas' accounts differ a little, so each role acts at its
  * own depth of debt: a home first, and only against a lying home the leader, and only against a lying leader the voters.
+ *
+ * <p>A rate that a member has set for its own app binds only homes. A liar would set one so low that a single slice is a debt of
+ * hours, and replicas that missed that slice would disagree with the rest about every leader for as long.
  */
 final class Rates {
     /** This much may be sent in a burst. */
@@ -98,9 +102,13 @@ final class Rates {
     private final class Payer {
         final Account account = new Account();
         final Map<String, Account> apps = new HashMap<>();
+        final Map<String, Account> ownRates = new HashMap<>();
         String name = "";
-        /** False while no app's rate is below the member's, so that the member's account says it all. */
+
+        /** False while the agreed rate for an app is not below the member's, so that the member's account says it all. */
         boolean hasAppRates;
+
+        boolean hasOwnRates;
 
         int pruneAt = APPS_BEFORE_PRUNING;
 
@@ -113,10 +121,24 @@ final class Rates {
                     pruneAt = 2 * apps.size() + APPS_BEFORE_PRUNING;
                 }
                 known = new Account();
-                known.setRate(catalog.rules().rateOf(name, app.name()));
+                known.setRate(catalog.rules().limit(Limit.APP_RATE, name));
                 apps.put(app.name(), known);
             }
             return known;
+        }
+
+        /** Null unless the member has set a rate for the app. */
+        @Nullable
+        Account ownRateOf(AppId app) {
+            Long rate = hasOwnRates ? catalog.rules().appRatesOf(name).get(app.name()) : null;
+            if (rate == null) {
+                return null;
+            }
+            return ownRates.computeIfAbsent(app.name(), _ -> {
+                var fresh = new Account();
+                fresh.setRate(rate);
+                return fresh;
+            });
         }
     }
 
@@ -141,17 +163,30 @@ final class Rates {
             payer.name = catalog.roster().memberName(member);
             long rate = rules.limit(Limit.MEMBER_RATE, payer.name);
             payer.account.setRate(rate);
-            payer.hasAppRates = rules.limit(Limit.APP_RATE, payer.name) < rate
-                    || !rules.appRatesOf(payer.name).isEmpty();
-            payer.apps.forEach((app, account) -> account.setRate(rules.rateOf(payer.name, app)));
+            long appRate = rules.limit(Limit.APP_RATE, payer.name);
+            payer.hasAppRates = appRate < rate;
+            payer.apps.values().forEach(account -> account.setRate(appRate));
+            payer.hasOwnRates = !rules.appRatesOf(payer.name).isEmpty();
+            payer.ownRates.forEach((app, account) -> account.setRate(rules.rateOf(payer.name, app)));
         }
     }
 
     /** Whether to take a slice from a local client, or else from a peer. */
     boolean admits(SliceHeader slice, boolean isLocal) {
         return isLocal
-                ? !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS)
+                ? !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS) && !isOverItsOwnRate(slice)
                 : !isTrueOfEither(slice, account -> account.loggedMicros() > LEADER_MICROS);
+    }
+
+    private boolean isOverItsOwnRate(SliceHeader slice) {
+        AppId app = slice.publisher().app();
+        Account own = payers[app.member()].ownRateOf(app);
+        return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > HOME_MICROS;
+    }
+
+    /** False if it {@link #admits} every peer's slice. */
+    boolean mayRefusePeers() {
+        return context.now <= anyDeepUntil + VOTER_MICROS - LEADER_MICROS;
     }
 
     /** True if an honest leader may be dropping this publisher's slices. */
@@ -196,6 +231,10 @@ final class Rates {
             charge.accept(payer.account, slice.sizeBytes());
             if (payer.hasAppRates) {
                 charge.accept(payer.of(app), slice.sizeBytes());
+            }
+            Account own = payer.ownRateOf(app);
+            if (own != null) {
+                charge.accept(own, slice.sizeBytes());
             }
         }
     }

@@ -96,7 +96,7 @@ public final class Replica {
         rounds = new Rounds(seat.size());
         ordering = new Ordering(context, partitions, rounds, settlement);
         deferred = new DeferredProposals(context, ordering);
-        proposer = new Proposer(context, partitions, rounds, ordering);
+        proposer = new Proposer(context, partitions, rounds, ordering, requests);
         catchUp = new CatchUp(context, partitions, heights, peers, settlement);
         viewChanges = new ViewChanges(context, peers, detective);
         viewStarts = new ViewStarts(context, settlement);

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.log.Batch;
@@ -54,11 +55,11 @@ final class Requests {
             }
         } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
             refuse(request, Refusal.DISK_FULL);
-        } else if (!partitions.rights.allowsNow(partition, header.publisher().app()) || isVoid(request)) {
+        } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (!isCheckedEnough(partition, request)
                 || !partitions.rights.allows(
-                        partition, header.publisher().app(), partitions.governanceHeightToPropose())) {
+                        partition, request.submission().slice(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
             queue(partition, request);
@@ -175,15 +176,34 @@ final class Requests {
 
     /** Drops the slices whose credentials a change of the roster has voided. Returns true if there were any. */
     boolean dropVoid(Partition partition) {
+        return drop(partition, this::isVoid, Refusal.FORBIDDEN);
+    }
+
+    /**
+     * A slice may have been waiting since before its app ran into debt. Followers would refuse any batch that holds it, and every
+     * next leader has it too.
+     */
+    void dropIndebted(Partition partition) {
+        if (partitions.rates.mayRefusePeers()) {
+            Sequences sequences = partition.chain.sequences();
+            drop(
+                    partition,
+                    request -> !partitions.rates.admits(request.header(), false)
+                            && !sequences.atTip(request.header().publisher()).hasPassed(request.header()),
+                    Refusal.THROTTLED);
+        }
+    }
+
+    private boolean drop(Partition partition, Predicate<Backlog.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
             Backlog backlog = backlogs.next();
             for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
-                if (isVoid(request)) {
+                if (isUnwanted.test(request)) {
                     hadAny = true;
                     backlog.byFirstSequence.remove(request.header().firstSequence());
                     release(request);
-                    refuse(request, Refusal.FORBIDDEN);
+                    refuse(request, reason);
                 }
             }
             if (backlog.byFirstSequence.isEmpty()) {
@@ -201,19 +221,12 @@ final class Requests {
     /** Drops what may no longer be logged, so that no leader is timed for it. */
     void dropForbidden() {
         for (Partition partition : partitions.all()) {
-            for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
-                Backlog backlog = backlogs.next();
-                if (!partitions.rights.allowsNow(
-                        partition, backlog.first().header().publisher().app())) {
-                    for (Backlog.Request request : backlog.byFirstSequence.values()) {
-                        release(request);
-                        refuse(request, Refusal.FORBIDDEN);
-                    }
-                    backlogs.remove();
-                    partition.markChanged();
-                }
-            }
+            drop(partition, request -> !isAllowed(partition, request), Refusal.FORBIDDEN);
         }
+    }
+
+    private boolean isAllowed(Partition partition, Backlog.Request request) {
+        return partitions.rights.allowsNow(partition, request.submission().slice());
     }
 
     boolean isOverItsRate(Backlog backlog) {

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -37,8 +38,8 @@ final class Rights {
         return catalog.revisedAtHeight();
     }
 
-    boolean allowsNow(Partition partition, AppId app) {
-        return allows(partition, app, catalog.head().height());
+    boolean allowsNow(Partition partition, Slice slice) {
+        return allows(partition, slice, catalog.head().height());
     }
 
     /** For a batch whose governance height this replica has. */
@@ -49,19 +50,19 @@ final class Rights {
         long named = batch.header().governanceHeight();
         long recent = settledHeight();
         for (Slice slice : batch.slices()) {
-            AppId app = slice.header().publisher().app();
-            if (!allows(partition, app, named) || (recent > named && !allows(partition, app, recent))) {
+            if (!allows(partition, slice, named) || (recent > named && !allows(partition, slice, recent))) {
                 return false;
             }
         }
         return true;
     }
 
-    boolean allows(Partition partition, AppId app, long height) {
+    boolean allows(Partition partition, Slice slice, long height) {
         if (isUnrestricted(partition)) {
             return true;
         }
-        if (app.member() >= catalog.roster().members().size()) {
+        AppId app = slice.header().publisher().app();
+        if (app.member() >= catalog.roster().members().size() || Enactment.isWithdrawn(slice, catalog, height)) {
             return false;
         }
         String member = catalog.roster().memberName(app.member());

@@ -111,14 +111,22 @@ final class MemoryGroup {
     void enact(Change change) {
         var motion = new Motion(0, now, Retention.UNLIMITED, "", List.of(change));
         for (int member = 0; member < hosts.size(); member++) {
-            SigningKey authority = authorities.get(member);
-            Encodable record = member == 0
-                    ? Propose.sign(roster.exchange(), authority, motion)
-                    : Vote.sign(roster.exchange(), authority, motion.digest(), member, true);
-            long height = hosts.getFirst().height(0);
-            submit(0, 0, height, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
-            runUntil(() -> hosts.stream().allMatch(host -> host.height(0) > height));
+            govern(member == 0 ? proposal(motion) : vote(motion, member, true));
         }
+    }
+
+    Propose proposal(Motion motion) {
+        return Propose.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
+    }
+
+    Vote vote(Motion motion, int member, boolean approves) {
+        return Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, approves);
+    }
+
+    void govern(Encodable record) {
+        long height = hosts.getFirst().height(0);
+        submit(0, 0, height, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
+        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) > height));
     }
 
     /** One request, with the same record for each of the partitions. */

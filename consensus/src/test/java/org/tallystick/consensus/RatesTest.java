@@ -79,6 +79,43 @@ class RatesTest {
         assertThat(witness.height(3)).isEqualTo(100);
     }
 
+    @Test
+    void aSliceThatWaitedWhileItsAppRanIntoDebtWedgesNoPartition() {
+        group.enact(new SetLimit(Limit.APP_RATE, "member-" + GREEDY, Limits.KIB));
+        MemoryGroup.Host liar = group.hosts.get(GREEDY);
+        liar.broadcast(new Relay(group.firstSlices(GREEDY, GREEDY, IntStream.of(0), new byte[1]), true));
+        liar.sends = message -> !(message instanceof Proposal);
+        group.runFor(SECOND / 20);
+        witness.submit(group.firstSlices(GREEDY, 2, IntStream.of(0), new byte[Limits.MIB]));
+        group.runFor(5 * SECOND);
+        assertThat(witness.height(2)).isOne();
+
+        liar.isUp = false;
+        group.submit(0, 0, 0, List.of(GREEDY), new byte[1]);
+
+        assertThat(group.runUntil(() -> witness.height(GREEDY) > 0)).isLessThan(5 * SECOND);
+    }
+
+    @Test
+    void aDebtThatALiarHidesFromALeaderDoesNotDeposeIt() {
+        int leader = 5;
+        group.enact(new SetAppRate("member-" + GREEDY, "other-app", Limits.KIB));
+        MemoryGroup.Host liar = group.hosts.get(GREEDY);
+        Proposal dear = proposalOf(group.firstSlices(GREEDY, GREEDY, IntStream.of(0), new byte[Limits.MIB]));
+        IntStream.of(0, 2, 3, 4, 6).forEach(to -> liar.deliver(to, dear));
+        group.runUntil(() -> group.hosts.get(leader).height(GREEDY) == 1);
+        group.runFor(5 * SECOND);
+        long changes = witness.replica.status().leaderChanges();
+
+        liar.deliver(leader, new Relay(group.firstSlices(GREEDY, leader, IntStream.of(0), new byte[1]), false));
+        group.runFor(SECOND / 20);
+        group.submit(0, 0, 0, List.of(leader), new byte[1]);
+        group.runFor(10 * SECOND);
+
+        assertThat(witness.height(leader)).isPositive();
+        assertThat(witness.replica.status().leaderChanges()).isEqualTo(changes);
+    }
+
     /** At ten times the rate, each slice from a new publisher. Another member's app must not notice. */
     private void flood(Consumer<List<Submission>> send, int partition) {
         for (int i = 0; i < 20 * SECONDS; i++) {
@@ -90,6 +127,10 @@ class RatesTest {
     }
 
     private void proposeOutOfOwnPocket(List<Submission> slices) {
+        group.hosts.get(GREEDY).broadcast(proposalOf(slices));
+    }
+
+    private Proposal proposalOf(List<Submission> slices) {
         ChainHead head = witness.height(GREEDY) == 0
                 ? ChainHead.genesis(group.roster.exchange(), GREEDY)
                 : Objects.requireNonNull(witness.log.get(GREEDY))
@@ -103,10 +144,8 @@ class RatesTest {
                 group.wallMillis(),
                 witness.height(0),
                 List.of(slices.getFirst().slice()));
-        group.hosts
-                .get(GREEDY)
-                .broadcast(new Proposal(List.of(
-                        new Proposal.Entry(0, batch, List.of(slices.getFirst().admission())))));
+        return new Proposal(
+                List.of(new Proposal.Entry(0, batch, List.of(slices.getFirst().admission()))));
     }
 
     private long secondsWorthLogged(int partition) {

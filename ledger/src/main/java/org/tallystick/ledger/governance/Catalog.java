@@ -177,7 +177,7 @@ public final class Catalog {
         return decisions;
     }
 
-    /** The last height that changed an existing topic or the roster, or revoked a credential. */
+    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential. */
     public long revisedAtHeight() {
         return revisedAtHeight;
     }
@@ -244,6 +244,10 @@ public final class Catalog {
 
     void revoke(Revoke revoke) {
         revocations.add(revoke, head.height());
+        revisedAtHeight = head.height();
+    }
+
+    void revise() {
         revisedAtHeight = head.height();
     }
 

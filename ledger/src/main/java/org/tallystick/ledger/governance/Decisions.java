@@ -110,6 +110,9 @@ public final class Decisions {
                         state == Decision.State.OPEN ? before.height() : head.height(),
                         prospect.differences(),
                         state == Decision.State.FAILED ? prospect.objection() : null));
+        if (!vote.approves() && before.motion().changes().get(0) instanceof ChangeSeat) {
+            catalog.revise();
+        }
         if (state == Decision.State.ENACTED) {
             prospect.effects().forEach(Effect::carryOut);
         }

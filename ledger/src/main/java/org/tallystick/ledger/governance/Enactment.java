@@ -69,6 +69,34 @@ public record Enactment(Motion motion, List<Vote> approvals) implements Encodabl
     }
 
     /**
+     * True for an enactment whose motion the log had rejected by that height, or one of whose approvals it had seen taken back.
+     * The signatures stay good for ever, and a verifier sees only them, so replicas must keep such a record out of the log.
+     */
+    public static boolean isWithdrawn(Slice slice, Catalog catalog, long height) {
+        if (!isBarrier(slice)) {
+            return false;
+        }
+        try {
+            var enactment = ByteReader.decode(slice.records().toList().get(0), Enactment::read);
+            return catalog.decisions()
+                    .on(enactment.motion.digest())
+                    .filter(decision -> enactment.isWithdrawn(decision, height))
+                    .isPresent();
+        } catch (MalformedException e) {
+            return false;
+        }
+    }
+
+    private boolean isWithdrawn(Decision decision, long height) {
+        return (decision.state() == Decision.State.REJECTED && decision.height() <= height)
+                || decision.voices().stream()
+                        .filter(voice -> !voice.vote().approves() && voice.height() <= height)
+                        .anyMatch(voice -> approvals.stream()
+                                .anyMatch(approval ->
+                                        approval.member() == voice.vote().member()));
+    }
+
+    /**
      * The roster that a certified batch of the governance log leads to.
      *
      * @throws MalformedException if it changes nothing
