@@ -34,3 +34,24 @@ A lying witness could keep the one trial of staleness busy.
   does each false checkpoint from a leader. Both run on the replica's thread.
 - Batches held before a restart are charged to nobody, so each restart gives a liar another 64 MiB.
 - A publisher whose home relays some of its slices and not others waited 6 to 9 s before it moved.
+
+## A second reading: governance, rates, roster changes and the gateway
+
+The same attacker, now with leaked retired keys too. Again nothing found forks a log, fools a verifier or frames an honest member.
+But one member alone could stop a partition or exhaust every node, and two could change the roster against the others' will.
+
+| Attack | Before the fix | Fix |
+|---|---|---|
+| Three members approve a change of the roster, and it is then rejected. Two liars add their approvals off the log, and enact it. | The epoch changed. | Replicas keep such an enactment out of the log. |
+| Leave a slice waiting at every replica, run its app into debt elsewhere, and stop leading. Each new leader proposes the slice, and all refuse the batch. | The partition took nothing for the 60 s that the test waits. The debt was good for 1,000 s. | A leader drops what has fallen into debt while it waited. |
+| Set one's own app to 1 KiB/s, and log 1 MiB without showing it to an honest leader. It then proposes what the others refuse. | The leader was replaced. | A member's own rates bind only homes. |
+| Create a topic with long access lists, then make short proposals about them. Each kept its own copy of the list, as the "before" of its difference. | 100 proposals kept 12.7 MB. A member may make 20,000, each with 16 times as many changes. | A list is one string, which is shared. |
+| Propose lists of two-letter names. Each name became a hash set. | A proposal of 7 KB kept 491 KB, and a member may make 2,800. | The same: 33 KB. |
+| Prove a register's last write to a reader, while a quorum shows older heads. | The register read as empty, which costs a gateway its producers' numbering. | Only a proven trim means "gone". |
+
+The two on memory were the worst, because the governance log is replayed at each start. The lesson of the rates is that a voter may refuse only what an
+honest leader would never propose. That must hold for what waits in a queue too, and for any parameter that a liar can choose.
+
+The tests are in `WithdrawnChangeTest`, `RatesTest`, `DecisionsTest` and `ReadingHistoryTest`, and each failed first. The two-letter names were only measured.
+What was found by reading and is still open is in the [threat model](../docs/threat-model.md#what-is-not-promised): debts under agreed rates, a seat's
+spent shares, a future member's namespace, and stale registers.
