@@ -23,7 +23,7 @@ function CaseCard({ id, charge, roster }: Case & { roster: Roster }) {
   }, [path, roster]);
   return (
     <section class="card">
-      <h2 class="with-legend">
+      <h2 class="with-legend charge">
         {visible(charge)}
         <a href={path} download={id}>
           Save

@@ -23,7 +23,7 @@ function optionsFor({ lines, format }: Props, onCursor: (index: number | null) =
   return {
     width: 0,
     height: HEIGHT,
-    padding: [8, 4, 0, 0],
+    padding: [8, 24, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, sync: { key: "overview" } },
     scales: {

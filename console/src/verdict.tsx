@@ -47,7 +47,7 @@ function exportFacts(verdict: ExportVerdict) {
 function evidenceFacts(verdict: EvidenceVerdict) {
   return {
     Names: verdict.culprits.map(({ name, retired }) => name + (retired ? " (by a retired key)" : "")).join(", "),
-    Who: OFFENCES[verdict.offence],
+    Offence: OFFENCES[verdict.offence],
     Where: `height ${verdict.height} of the partition with ID ${verdict.partition}, in group ${verdict.group}`,
   };
 }

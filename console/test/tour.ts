@@ -172,7 +172,7 @@ async function aLiarIsNamed(page: Page) {
   await goTo(page, "evidence");
   await sees(page, "holds no evidence");
   await please("make second-bank lie");
-  await sees(page, /Valid evidence.*Namessecond-bankWho/, ".verdict.good");
+  await sees(page, /Valid evidence.*Namessecond-bankOffence/, ".verdict.good");
   await photograph(page, "evidence");
   await goTo(page, "overview");
   await sees(page, "lied", row("second-bank"));
