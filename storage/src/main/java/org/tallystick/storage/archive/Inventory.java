@@ -20,7 +20,16 @@ record Inventory(long file, Lifetime lifetime, long keptBytes, List<Item> items)
 
     /** What deleting the file would free. */
     long bytes() {
-        return Math.max(keptBytes, items.stream().mapToLong(Item::length).sum());
+        return Math.max(keptBytes, blockBytes());
+    }
+
+    /** Its kept segments hold so little of its blocks that copying those out pays even on a disk with no time to spare. */
+    boolean isMostlyWaste() {
+        return keptBytes > 4 * blockBytes();
+    }
+
+    private long blockBytes() {
+        return items.stream().mapToLong(Item::length).sum();
     }
 
     static Inventory of(HistoryFile file) {

@@ -92,7 +92,7 @@ final class Reclaimer {
             long now = trimmed.newestMillis();
             boolean isWhole = needed.size() == file.items().size();
             if ((isTrimming && file.lifetime().isExpiringAt(now))
-                    || (isWhole && file.keptBytes() > 0 && archive.isDiskTight())) {
+                    || (isWhole && file.keptBytes() > 0 && !file.isMostlyWaste() && archive.isDiskTight())) {
                 hasPutOff = true;
                 return false;
             }
