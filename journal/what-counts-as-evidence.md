@@ -6,7 +6,7 @@ weak in two.
 **It framed honest nodes.** A replica attests on f + 1 others' attestations, and did not compare the batch with what it had committed before. With two liars that is safe. Three of seven could
 send their attestations for one batch, withhold the certificate, and then send theirs for a rival: the honest replica signed both. That is exactly when evidence is needed.
 A replica now keeps the hash of its last commit, which was on its disk already, and attests or adopts nothing that contradicts it. This is one comparison for each batch, and
-the only thing added to the normal path. `DetectiveTest` has the attack.
+the only thing added to the normal path. `DetectiveTest` has the attack, and fails without the rule.
 
 **Colluders could dodge it.** An attestation covers its batch's ancestors, so they can sign one branch at odd heights and the other at even ones. Evidence therefore takes a link of up to 256 headers.
 
@@ -25,4 +25,5 @@ holds the leader's PREPARE, and the others only a certificate, with the leader's
 **What stays open.** A node that has lost its disk cannot know what it signed, so more than f colluders can still lead it onto their other branch. Requiring one *key* for both votes gives a way out: rebuild
 under a new one. The same holds for a jump over expired history, where the trim point comes with no proof that it extends the node's own head.
 
-**Seen.** In 100 seeds of the simulator, honest nodes sent evidence 603 times, repeats included, and none named an honest member. The demo's evidence was 391 bytes.
+**Seen.** In 100 seeds of the simulator, honest nodes sent evidence 603 times, repeats included, and none named an honest member. The demo's evidence was 391 bytes. A planted bug that takes votes of two views for a double vote is
+caught at seed 7. One that takes a deceived follower for the leader was *not* caught in 200 seeds, so that rule rests on a test vector.

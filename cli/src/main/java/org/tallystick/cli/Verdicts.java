@@ -46,7 +46,10 @@ final class Verdicts {
                 switch (verdict) {
                     case Verdict.Invalid(String reason) -> "INVALID  " + file + ": " + Text.printable(reason) + ".";
                     case Verdict.OfReceipt of ->
-                        valid + describe(of.receipt(), of.roster()) + caveat(of.isConclusive());
+                        valid
+                                + describe(of.receipt(), of.roster())
+                                + caveat(of.isConclusive())
+                                + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
                     case Verdict.OfExport of -> valid + describe(of.extent());
                     case Verdict.OfEvidence of -> valid + describe(of.found());
                 });

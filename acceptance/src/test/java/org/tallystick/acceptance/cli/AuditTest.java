@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +27,9 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.audit.FolderAudit;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
@@ -74,6 +79,7 @@ class AuditTest {
         tally(data).failedSaying("in use by a running node");
         stop(List.of(6));
         assertThat(tally(data).succeeded().out()).contains("SOUND", "the data of " + nameOf(6), "records 31");
+        damageAtRandom(exchange.folder().dataFolder(6));
         for (Path file : filesIn(exchange.folder().dataFolder(6))) {
             if (file.getFileName().toString().startsWith("history-")) {
                 forge(file);
@@ -123,6 +129,42 @@ class AuditTest {
         NodeStatus alone = exchange.await(5, "restarted", _ -> true);
         assertThat(IntStream.range(0, 7).mapToObj(member -> alone.counters().get("evidence.cases." + member)))
                 .containsExactly(1L, 1L, 1L, 0L, 0L, 0L, 0L);
+    }
+
+    /** Whatever happens to a file, the audit ends with a report, and calls the folder sound only if it has verified it all. */
+    private void damageAtRandom(Path data) throws IOException {
+        var random = new Random(1);
+        var outcomes = new HashSet<Boolean>();
+        for (Path file : filesIn(data)) {
+            if (!data.equals(file.getParent()) || Files.size(file) == 0) {
+                continue;
+            }
+            Path aside = Files.move(file, folder.resolve("aside"));
+            byte[] good = Files.readAllBytes(aside);
+            int used = good.length;
+            while (used > 1 && good[used - 1] == 0) {
+                used--;
+            }
+            for (int round = 0; round < 4; round++) {
+                // The first round finds the file missing, and the second cut short.
+                byte[] bad = Arrays.copyOf(good, round == 1 ? random.nextInt(used) : good.length);
+                if (round > 1) {
+                    bad[random.nextInt(used)] ^= (byte) (1 << random.nextInt(8));
+                }
+                if (round > 0) {
+                    Files.write(file, bad);
+                }
+                var report = new AuditReport();
+                FolderAudit.run(data, exchange.roster(), Files.createTempDirectory(folder, "scratch"), report);
+                AuditReport.Summary summary = report.summary();
+                assertThat(summary.problemCount() > 0 || summary.records() == 31)
+                        .as("%s in round %d: %s", file, round, summary)
+                        .isTrue();
+                outcomes.add(summary.problemCount() > 0);
+            }
+            Files.move(aside, file, StandardCopyOption.REPLACE_EXISTING);
+        }
+        assertThat(outcomes).contains(true);
     }
 
     private void runOneBranch(List<Integer> members, String message) {

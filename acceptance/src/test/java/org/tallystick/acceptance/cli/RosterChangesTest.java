@@ -309,6 +309,27 @@ class RosterChangesTest {
     }
 
     @Test
+    @Order(9)
+    void anAuditorWithTheFoundingRosterFollowsEveryChange() throws IOException {
+        new RosterFile(files.roster().asFounded(), List.of()).write(folder.resolve("founding.json"));
+        assertThat(tally("audit").succeeded().out()).startsWith("SOUND");
+        tally("export " + SteadyTrade.TOPIC + " --partition 0 --out trade.export")
+                .succeeded();
+        assertThat(tally("audit trade.export --roster founding.json")
+                        .succeeded()
+                        .out())
+                .doesNotContain("NOT");
+
+        for (int group = 0; group < 2; group++) {
+            exchange.node(files.nodeNumber(DOWN, group)).kill();
+            assertThat(tally("audit " + files.dataFolder(DOWN, group) + " --roster founding.json")
+                            .succeeded()
+                            .out())
+                    .startsWith("SOUND");
+        }
+    }
+
+    @Test
     @Order(8)
     void noSecretIsInALogOrInAnEncryptedFile() throws IOException {
         var secrets = new ArrayList<>(List.of(PASSPHRASE));

@@ -25,7 +25,7 @@ import org.tallystick.ledger.log.Retention;
 
 /** One app that keeps publishing numbered messages to every group, and reads them as they come. */
 final class SteadyTrade {
-    private static final String TOPIC = "trades";
+    static final String TOPIC = "trades";
     private static final int PARTITIONS = 14;
     private static final int MAX_OUTSTANDING = 30;
 

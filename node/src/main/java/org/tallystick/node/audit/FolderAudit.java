@@ -1,6 +1,7 @@
 package org.tallystick.node.audit;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -26,9 +27,12 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.FolderView;
 import org.tallystick.storage.StorageException;
+import org.tallystick.transport.config.ConfigException;
+import org.tallystick.transport.config.RosterFile;
 
 /** Verifies every batch that a stopped node holds, by its signatures and not by the store's checksums alone. */
 public final class FolderAudit {
+    private static final String ROSTER_FILE = "roster.json";
     private static final int RANGE_BYTES = Limits.MIB;
     private static final int REMEMBERED_SIGNATURES = 1 << 18;
 
@@ -38,7 +42,7 @@ public final class FolderAudit {
     private final ProofCache proofs = new ProofCache(signatures);
     private final Catalog catalog;
 
-    /** Grows while the governance log is checked, which comes first. */
+    /** Gains the added groups while the governance log is checked, which comes first. */
     private Roster roster;
 
     private FolderAudit(History history, Roster roster, AuditReport report) {
@@ -57,7 +61,7 @@ public final class FolderAudit {
     public static Optional<String> run(Path folder, Roster roster, Path scratch, AuditReport report)
             throws IOException {
         try (var view = new FolderView(folder, roster, scratch, note -> report.onProblem(findingIn(note)))) {
-            var audit = new FolderAudit(view.history(), roster, report);
+            var audit = new FolderAudit(view.history(), withChangesIn(folder, roster, report), report);
             audit.checkAll(view.seat().groupId(), view.partitions());
             return Optional.of(audit.roster.memberName(view.seat().member()) + " in group "
                     + view.seat().groupId());
@@ -67,18 +71,28 @@ public final class FolderAudit {
         }
     }
 
-    /** The lines after the first tell the operator of a running node what it does about it. */
+    /** A node keeps the proof of each change, which its governance log may lack. They count only from the given roster on. */
+    private static Roster withChangesIn(Path folder, Roster given, AuditReport report) {
+        Path file = folder.resolve(ROSTER_FILE);
+        try {
+            return Files.exists(file) ? EpochProof.extend(given, EpochProof.chainOf(RosterFile.read(file))) : given;
+        } catch (ConfigException | InvalidProofException e) {
+            report.onProblem("The roster's changes in " + file + " do not verify: " + e.getMessage());
+            return given;
+        }
+    }
+
+    /** The store says what is wrong, with the details in brackets, and then what a node does about it. Here none does. */
     private static String findingIn(String message) {
-        return message.lines().findFirst().orElse(message);
+        return message.lines().findFirst().orElse(message).replaceFirst("\\)[.,] .*", ").");
     }
 
     private void checkAll(int group, List<Integer> partitions) {
         partitions.forEach(id -> report.expect(history.height(id) - history.startHeight(id)));
-        // One certificate at a time, as each may begin the epoch of the next.
-        check(AuditedLog.GOVERNANCE, 1, this::learnFrom);
+        check(AuditedLog.GOVERNANCE, this::learnFrom);
         partitions.parallelStream()
                 .filter(id -> id != Catalog.GOVERNANCE_PARTITION)
-                .forEach(id -> check(logOf(group, id), RANGE_BYTES, _ -> {}));
+                .forEach(id -> check(logOf(group, id), _ -> {}));
     }
 
     private AuditedLog logOf(int group, int id) {
@@ -92,18 +106,10 @@ public final class FolderAudit {
             return;
         }
         range.batches().forEach(catalog::apply);
-        if (catalog.roster().epoch() > roster.epoch()) {
-            try {
-                roster = new EpochProof(roster.epoch() + 1, range.last(), range.certificate()).extend(roster);
-            } catch (InvalidProofException e) {
-                report.onProblem("The governance log does not prove epoch " + (roster.epoch() + 1) + ": "
-                        + e.getMessage() + ".");
-            }
-        }
         roster = roster.mergedWith(catalog.roster());
     }
 
-    private void check(AuditedLog log, int rangeBytes, Consumer<CertifiedRange> onVerified) {
+    private void check(AuditedLog log, Consumer<CertifiedRange> onVerified) {
         report.onPartition();
         Supplier<Verifier> verifiers = () -> log.verifier(roster, proofs);
         var chain = new ChainAudit(verifiers, signatures, startOf(log, verifiers.get()));
@@ -112,7 +118,7 @@ public final class FolderAudit {
             long before = height;
             String problem = null;
             try {
-                CertifiedRange range = read(log, height, rangeBytes);
+                CertifiedRange range = read(log, height);
                 height += range.batches().size();
                 InvalidProofException.check(
                         range.first().height() == before + 1, "a batch is stored in another's place");
@@ -144,8 +150,8 @@ public final class FolderAudit {
         return good == null ? "" : ", from offset " + good.last().nextOffset() + ",";
     }
 
-    private CertifiedRange read(AuditedLog log, long afterHeight, int rangeBytes) {
-        return history.read(log.partition(), afterHeight, rangeBytes)
+    private CertifiedRange read(AuditedLog log, long afterHeight) {
+        return history.read(log.partition(), afterHeight, RANGE_BYTES)
                 .orElseThrow(() -> new DamagedHistoryException("A batch below the head is missing", null));
     }
 
