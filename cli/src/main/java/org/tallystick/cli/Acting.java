@@ -81,7 +81,7 @@ final class Acting {
                 Decision decision = ProposalText.numbered(number, catalog);
                 if (!approves && decision.motion().changes().getFirst() instanceof ChangeSeat) {
                     System.err.println(
-                            "Note: if you have approved this change of the roster, that signature can still help to enact it until the proposal expires.");
+                            "Note: if you have approved this change of the roster, that signature can still help to enact it until 3 s after this rejection is in the log.");
                 }
                 if (out != null) {
                     System.out.print(ProposalText.describe(decision, catalog));
