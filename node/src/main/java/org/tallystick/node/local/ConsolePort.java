@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -14,16 +15,20 @@ import org.tallystick.node.NodeConfig;
 import org.tallystick.node.console.Disclosure;
 
 /**
- * One fixed address for the consoles of a local exchange. It passes each connection to the first node that takes it, so
- * the console stays up whichever nodes are killed.
+ * One fixed address for the consoles of a local exchange. It passes each connection to a node that answers, so
+ * the console stays up whichever nodes are killed or frozen.
  */
 public final class ConsolePort implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 32;
-    private static final int CONNECT_MILLIS = 1000;
+    private static final int CONNECT_MILLIS = 2000;
+    private static final int SILENCE_MILLIS = 10_000;
+    private static final byte[] PROBE =
+            "GET /health HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
     private final ServerSocket listener;
     private final List<Address> nodes;
     private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+    private volatile int inUse;
 
     private ConsolePort(ServerSocket listener, List<Address> nodes) {
         this.listener = listener;
@@ -85,16 +90,37 @@ public final class ConsolePort implements AutoCloseable {
     }
 
     private Socket firstThatAnswers() throws IOException {
-        for (Address address : nodes) {
-            var socket = new Socket();
-            try {
-                socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
-                return socket;
-            } catch (IOException down) {
-                socket.close();
+        int first = inUse;
+        for (int i = 0; i < nodes.size(); i++) {
+            int next = (first + i) % nodes.size();
+            if (answers(nodes.get(next))) {
+                inUse = next;
+                return connect(nodes.get(next), SILENCE_MILLIS);
             }
         }
         throw new IOException("No node is running.");
+    }
+
+    /** The system accepts connections for a frozen node too. */
+    private static boolean answers(Address node) {
+        try (Socket probe = connect(node, CONNECT_MILLIS)) {
+            probe.getOutputStream().write(PROBE);
+            return probe.getInputStream().read() >= 0;
+        } catch (IOException silent) {
+            return false;
+        }
+    }
+
+    private static Socket connect(Address node, int silenceMillis) throws IOException {
+        var socket = new Socket();
+        try {
+            socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+            socket.setSoTimeout(silenceMillis);
+            return socket;
+        } catch (IOException down) {
+            socket.close();
+            throw down;
+        }
     }
 
     /** When either side ends, both are closed. */
