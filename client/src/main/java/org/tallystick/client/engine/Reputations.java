@@ -15,7 +15,7 @@ final class Reputations {
     private static final long FORGIVEN_AFTER_MICROS = 60 * Agenda.SECONDS;
     private static final int MAX_DOUBLINGS = 2;
 
-    private record Mark(Reason reason, long untilMicros, int doublings) {}
+    private record Mark(String holder, Reason reason, long untilMicros, int doublings) {}
 
     private final Context context;
     private final @Nullable Mark[] marks;
@@ -35,7 +35,7 @@ final class Reputations {
 
     /** Returns false if this is no news. */
     boolean mark(int member, Reason reason) {
-        Mark last = marks[member];
+        Mark last = markOf(member);
         Reason held = heldAgainst(member);
         if (held != null && durationOf(held) > durationOf(reason)) {
             return false;
@@ -44,7 +44,11 @@ final class Reputations {
         if (last != null && context.now() < last.untilMicros + FORGIVEN_AFTER_MICROS) {
             doublings = held != null ? last.doublings : Math.min(MAX_DOUBLINGS, last.doublings + 1);
         }
-        marks[member] = new Mark(reason, context.now() + context.jittered(durationOf(reason) << doublings), doublings);
+        marks[member] = new Mark(
+                context.roster.memberName(member),
+                reason,
+                context.now() + context.jittered(durationOf(reason) << doublings),
+                doublings);
         return held != reason;
     }
 
@@ -58,8 +62,14 @@ final class Reputations {
 
     @Nullable
     Reason heldAgainst(int member) {
-        Mark mark = marks[member];
+        Mark mark = markOf(member);
         return mark != null && context.now() < mark.untilMicros ? mark.reason : null;
+    }
+
+    /** A member that takes over a seat does not answer for the one before. */
+    private @Nullable Mark markOf(int member) {
+        Mark mark = marks[member];
+        return mark != null && mark.holder.equals(context.roster.memberName(member)) ? mark : null;
     }
 
     boolean isClean(int member) {
@@ -80,7 +90,7 @@ final class Reputations {
     List<Integer> ranked() {
         var ranked = new ArrayList<>(preference);
         ranked.sort(Comparator.comparingLong(member -> {
-            Mark mark = marks[member];
+            Mark mark = markOf(member);
             return mark == null ? 0 : Math.max(0, mark.untilMicros - context.now());
         }));
         return ranked;

@@ -205,7 +205,8 @@ final class Route {
     void adopt(Link link) {
         Link former = current;
         if (former != null) {
-            if (suspicion != null) {
+            // A liar that was a last resort may have lost its seat since, and the blame would fall on its successor.
+            if (suspicion != null && (suspicion.reason != Reason.LYING || reputations.isLiar(former.member))) {
                 blame(former.member, suspicion.reason, suspicion.detail, true);
             } else if (former.standing() != Standing.CURRENT) {
                 blameForStanding(former, true);

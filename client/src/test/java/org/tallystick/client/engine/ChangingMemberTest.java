@@ -8,12 +8,17 @@ import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -227,6 +232,24 @@ class ChangingMemberTest {
 
         assertThat(app.reasons()).containsExactly("0 LYING");
         assertThat(exchange.home().connectionsAccepted).isEqualTo(1);
+    }
+
+    @Test
+    void aMemberThatTakesALiarsSeatIsNotTakenForIt() {
+        startTailing();
+        var unproven = exchange.log.certify(exchange.sliceOf(FIRST_ID, List.of(new byte[1])), 0, 2);
+        exchange.home().sessions.get(0).say(new ToClient.Deliver(unproven));
+        exchange.runFor(60_000);
+        assertThat(app.reasons()).containsExactly("0 LYING");
+
+        var newcomer = new Member(
+                "railway", SigningKey.generate(new SplittableRandom(7)).verifyingKey());
+        var change = new SeatChange(1, HOME, newcomer, false, List.of());
+        exchange.latestRoster = exchange.log.roster.with(new Amendment(change, 1_000, out -> {}));
+        exchange.runFor(60_000);
+
+        assertThat(app.member).isEqualTo(HOME);
+        assertThat(app.changes).noneMatch(left -> left.memberName().equals("railway"));
     }
 
     @Test

@@ -34,6 +34,7 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 
 /** Seven scripted members and any number of real client engines, in simulated time. It has one topic to begin with. */
@@ -52,6 +53,7 @@ final class ScriptedExchange {
 
     final CertifiedLog log = new CertifiedLog();
     final List<ScriptedNode> nodes = new ArrayList<>();
+    Roster latestRoster = log.roster;
 
     /** False while the leaders order nothing, through no fault of the members that clients talk to. */
     boolean isOrdering = true;
@@ -84,8 +86,17 @@ final class ScriptedExchange {
 
         private App(Identity identity, ClientOptions options) {
             this.identity = identity;
-            Network network = (group, target, receiver) ->
-                    nodes.get(target).accept(call -> afterOneHop(() -> call.accept(receiver)));
+            Network network = new Network() {
+                @Override
+                public Connection connect(int group, int target, Receiver receiver) {
+                    return nodes.get(target).accept(call -> afterOneHop(() -> call.accept(receiver)));
+                }
+
+                @Override
+                public Roster latest(Roster known) {
+                    return known.mergedWith(latestRoster);
+                }
+            };
             engine = new ClientEngine(identity, options.withListener(this), network, new SplittableRandom(apps.size()));
             engine.setTime(nowMicros, wallMillis());
             apps.add(this);
