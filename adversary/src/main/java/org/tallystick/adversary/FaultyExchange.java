@@ -191,6 +191,11 @@ public final class FaultyExchange implements AutoCloseable {
         }
 
         @Override
+        public boolean hasTakenHold() {
+            return dose.fault() != Fault.RESTART || members.stream().noneMatch(FaultyMember::isRunning);
+        }
+
+        @Override
         public synchronized void end() {
             if (!hasEnded) {
                 hasEnded = true;

@@ -69,6 +69,10 @@ final class FaultyMember {
         return switches.fired(fault);
     }
 
+    boolean isRunning() {
+        return node.isRunning();
+    }
+
     long lostBytes() {
         return lostBytes;
     }

@@ -16,6 +16,11 @@ public interface Nodes extends AutoCloseable {
     /** Starts a fault on this machine's nodes. Called on every machine, listed or not. Faults may overlap. */
     void begin(FaultSpec fault) throws IOException, InterruptedException;
 
+    /** Whether a fault that has begun is fully in force on this machine. */
+    default boolean hasTakenHold(FaultSpec fault) {
+        return true;
+    }
+
     void end(FaultSpec fault) throws IOException, InterruptedException;
 
     /** How often the fault really took effect on this machine. Asked once, some time after its end. */

@@ -46,9 +46,12 @@ final class FaultTimeline {
             return Optional.empty();
         }
         nodes.begin(fault);
-        long from = System.currentTimeMillis();
         System.err.printf(
                 "%.1f s: %s %s begins%n", clock.micros() / 1e6, fault.action().label(), fault.members());
+        while (!nodes.hasTakenHold(fault) && clock.micros() < fault.during().toMicros() && !clock.isOver()) {
+            Thread.sleep(2);
+        }
+        long from = System.currentTimeMillis();
         // A fault that outlasts the run is lifted at its end, so that the log can be read back.
         waitUntil(fault.during().toMicros());
         long to = System.currentTimeMillis();

@@ -97,6 +97,11 @@ final class TallystickNodes implements Nodes {
     }
 
     @Override
+    public boolean hasTakenHold(FaultSpec fault) {
+        return Objects.requireNonNull(faults.get(fault.index())).hasTakenHold();
+    }
+
+    @Override
     public void end(FaultSpec fault) {
         Objects.requireNonNull(faults.get(fault.index())).end();
     }
