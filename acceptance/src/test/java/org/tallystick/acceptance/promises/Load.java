@@ -25,16 +25,21 @@ final class Load implements AutoCloseable {
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
-    private Load(Trial trial, List<TopicPartition> partitions) {
+    private Load(Trial trial, List<TopicPartition> partitions, List<Integer> members) {
         this.trial = trial;
         this.partitions = partitions;
-        this.publishers =
-                IntStream.range(0, trial.members).mapToObj(trial::publisherAt).toList();
+        this.publishers = members.stream().map(trial::publisherAt).toList();
     }
 
     static Load start(Trial trial, List<TopicPartition> partitions) {
-        var load = new Load(trial, partitions);
-        IntStream.range(0, trial.members).forEach(trial::subscriberAt);
+        return start(
+                trial, partitions, IntStream.range(0, trial.members).boxed().toList());
+    }
+
+    /** With apps of these members only. */
+    static Load start(Trial trial, List<TopicPartition> partitions, List<Integer> members) {
+        var load = new Load(trial, partitions, members);
+        members.forEach(trial::subscriberAt);
         load.thread.setUncaughtExceptionHandler((_, error) -> load.failure = error);
         load.thread.start();
         return load;

@@ -141,7 +141,7 @@ final class RecordedPublisher {
     private void acknowledged(Sent sent, Receipt receipt) {
         long chainHash = Fingerprint.of(receipt.chainHash().encode());
         trial.recorder.acknowledged(sent.message(), receipt.offset(), chainHash, System.currentTimeMillis());
-        trial.recorder.receipt(sent.message(), receipt.offset(), chainHash, receipt.encode());
+        trial.keepReceipt(sent.message(), receipt, chainHash);
         acknowledgedEnds.merge(sent.partition(), receipt.offset() + 1, Math::max);
     }
 }

@@ -18,8 +18,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.ExchangePlan;
 import org.tallystick.adversary.Fault;
@@ -28,6 +33,7 @@ import org.tallystick.checker.Checker;
 import org.tallystick.checker.Rules;
 import org.tallystick.checker.Verdict;
 import org.tallystick.checker.history.Fault.Effect;
+import org.tallystick.checker.history.Message;
 import org.tallystick.checker.history.Recorder;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.TallyClient;
@@ -36,6 +42,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -64,6 +71,10 @@ final class Trial implements AutoCloseable {
     private final List<MemberChange> memberChanges = new CopyOnWriteArrayList<>();
     private final Set<Integer> liars = new HashSet<>();
     private final AtomicInteger names = new AtomicInteger();
+    private final Map<Integer, Function<String, Identity>> newcomers = new ConcurrentHashMap<>();
+    private final AtomicLong receiptsElsewhere = new AtomicLong();
+    private volatile @Nullable Consumer<Receipt> otherVerifier;
+    private Predicate<String> isExpectedExit = _ -> false;
     private Retention retention = Retention.DEFAULT;
     private boolean passed;
 
@@ -133,7 +144,32 @@ final class Trial implements AutoCloseable {
     }
 
     Identity newApp(int member) {
-        return newApp(exchange, member, "app-" + names.incrementAndGet());
+        return newcomers
+                .getOrDefault(member, name -> newApp(exchange, member, name))
+                .apply("app-" + names.incrementAndGet());
+    }
+
+    /** The seat has gone to another member, who issues its apps from now on and is taken to be honest. */
+    void replaced(int member, Function<String, Identity> issuer) {
+        newcomers.put(member, issuer);
+        liars.remove(member);
+        isExpectedExit = exit ->
+                exit.contains("have given the seat of " + exchange.roster().memberName(member));
+    }
+
+    /** The checker's verifier knows nothing of roster changes, so a trial that makes any must judge its own receipts. */
+    void leaveReceiptsTo(Consumer<Receipt> verifier) {
+        otherVerifier = verifier;
+    }
+
+    void keepReceipt(Message message, Receipt receipt, long chainHash) {
+        Consumer<Receipt> other = otherVerifier;
+        if (other == null) {
+            recorder.receipt(message, receipt.offset(), chainHash, receipt.encode());
+        } else {
+            other.accept(receipt);
+            receiptsElsewhere.incrementAndGet();
+        }
     }
 
     TallyClient connect(Identity app, ClientOptions options) {
@@ -269,15 +305,22 @@ final class Trial implements AutoCloseable {
                 readBack.awaitOffsets(ends);
             }
         }
-        assertThat(exchange.unexpectedExits()).isEmpty();
+        assertThat(unexpectedExits()).isEmpty();
 
         Verdict verdict = verdict(honest);
         System.out.println(verdict.summary());
         assertThat(verdict.violations()).as(verdict.summary()).isEmpty();
         assertThat(verdict.acknowledged()).isPositive();
-        assertThat(verdict.receiptsVerified()).isEqualTo(verdict.acknowledged() + verdict.resendsAcknowledged());
+        assertThat(verdict.receiptsVerified() + receiptsElsewhere.get())
+                .isEqualTo(verdict.acknowledged() + verdict.resendsAcknowledged());
         passed = true;
         return verdict;
+    }
+
+    private List<String> unexpectedExits() {
+        return exchange.unexpectedExits().stream()
+                .filter(isExpectedExit.negate())
+                .toList();
     }
 
     private Verdict verdict(Set<Integer> honest) throws IOException {
@@ -301,9 +344,7 @@ final class Trial implements AutoCloseable {
             if (!passed) {
                 describeFailure();
             }
-            assertThat(exchange.unexpectedExits())
-                    .as("nodes that stopped by themselves")
-                    .isEmpty();
+            assertThat(unexpectedExits()).as("nodes that stopped by themselves").isEmpty();
         }
     }
 

@@ -1,0 +1,278 @@
+package org.tallystick.acceptance.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.tallystick.acceptance.promises.Accusations;
+import org.tallystick.adversary.Fault;
+import org.tallystick.checker.history.Fingerprint;
+import org.tallystick.checker.receipt.ReceiptVerifier;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Start;
+
+/** Kafka clients in bad {@link Weather}, while their gateway is killed again and again. {@code tools/storm} runs it. */
+public final class GatewayStorm {
+    private static final int PARTITIONS = 6;
+    private static final int ROUNDS = 10;
+    private static final int RECEIPTS_PER_PARTITION = 40;
+    private static final String GROUP = "billing";
+
+    private final Rig rig;
+    private final long seed;
+    private final String topic;
+    private final Testimony testimony = new Testimony(PARTITIONS);
+    private volatile boolean isCalm;
+    private volatile boolean isOver;
+
+    private GatewayStorm(Rig rig, long seed) {
+        this.rig = rig;
+        this.seed = seed;
+        this.topic = rig.topic(PARTITIONS);
+    }
+
+    /** Takes an empty folder and a seed. */
+    public static void main(String[] args) throws Exception {
+        try (var rig = new Rig(Path.of(args[0]))) {
+            System.out.println(new GatewayStorm(rig, Long.parseLong(args[1])).run());
+        }
+    }
+
+    static void note(String event) {
+        System.out.println(Instant.now() + " " + event);
+    }
+
+    private String run() throws Exception {
+        var weather = new Weather(rig.exchange, seed);
+        List<Future<Integer>> producers = List.of(
+                fork(() -> produce("eager", Integer.MAX_VALUE, "linger.ms=0", "batch.size=2000")),
+                fork(() -> produce("packed", Integer.MAX_VALUE, "linger.ms=40", "compression.type=zstd")),
+                fork(() -> produce("plain", Integer.MAX_VALUE, "compression.type=none")),
+                // A producer's first batch in a partition takes another path, so these are kept short.
+                fork(() -> produce("brief", 40, "linger.ms=0")),
+                fork(() -> produce("short", 400, "compression.type=lz4")));
+        List<Future<Integer>> readers = List.of(fork(this::consume), fork(this::consume), fork(this::lookUpCommits));
+        Future<Integer> kills = fork(this::killGateways);
+        weather.blow(ROUNDS, this::awaitProgress);
+        isCalm = true;
+        note("calm, after " + kills.get() + " kills, with " + testimony.acknowledged.size() + " acknowledged");
+        int producerCount = 0;
+        for (Future<Integer> producer : producers) {
+            producerCount += producer.get(Rig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        }
+        Rig.until("the group had committed everything", () -> {
+            LockSupport.parkNanos(50_000_000);
+            return IntStream.range(0, PARTITIONS)
+                                    .mapToLong(testimony.confirmed::get)
+                                    .sum()
+                            >= testimony.sent.get()
+                    || !testimony.wrongs.isEmpty();
+        });
+        isOver = true;
+        for (Future<Integer> reader : readers) {
+            reader.get(Rig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        }
+
+        // The last commits must outlive every process.
+        rig.exchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).end();
+        rig.killAndRestartGateway();
+        rig.exchange.awaitCurrent();
+        try (Admin admin = Admin.create(rig.settings())) {
+            lookUpCommits(admin);
+        }
+        for (int member = 0; member < 7; member++) {
+            if (!weather.liars.contains(member)) {
+                testimony.judge(logAt(member));
+            }
+        }
+        rig.exchange.begin(Fault.TAMPER, weather.liars, 0);
+        int receipts = verifyReceipts();
+        int cases = Accusations.requireOnly(
+                weather.liars.stream().map(rig.exchange.roster()::memberName).toList(), rig.exchange);
+        return ("Held, seed %d: %s records from %d producers, %s commits, %s resumptions, %s look-ups, %d receipts,"
+                        + " %d gateways killed, liars %s, %d files of evidence, faults %s")
+                .formatted(
+                        seed,
+                        testimony.sent,
+                        producerCount,
+                        testimony.commits,
+                        testimony.resumptions,
+                        testimony.lookups,
+                        receipts,
+                        kills.get() + 1,
+                        weather.liars,
+                        cases,
+                        weather.fired);
+    }
+
+    private void awaitProgress() {
+        long acknowledged = testimony.acknowledged.size() + 200L;
+        long commits = testimony.commits.get() + 4;
+        Rig.until("records were acknowledged and committed again", () -> {
+            LockSupport.parkNanos(20_000_000);
+            return isCalm || (testimony.acknowledged.size() >= acknowledged && testimony.commits.get() >= commits);
+        });
+    }
+
+    private int killGateways() throws InterruptedException {
+        var random = new Random(seed);
+        int kills = 0;
+        for (; !isCalm; kills++) {
+            // Mostly amid traffic, and sometimes while the clients are still coming back.
+            if (random.nextInt(4) > 0) {
+                awaitProgress();
+            }
+            Thread.sleep(random.nextInt(100, 2_500));
+            note("kill the gateway; acknowledged " + testimony.acknowledged.size() + ", commits " + testimony.commits);
+            rig.killAndRestartGateway();
+        }
+        return kills;
+    }
+
+    /** Runs one idempotent producer after another, each for this many records. Returns how many there were. */
+    private int produce(String name, int lifetime, String... settings) throws InterruptedException {
+        var random = new Random(seed + name.hashCode());
+        var all = new ArrayList<>(List.of(settings));
+        all.addAll(List.of("enable.idempotence=true", "delivery.timeout.ms=600000", "max.block.ms=600000"));
+        var room = new Semaphore(3_000);
+        int count = 0;
+        for (long number = 0; !isCalm; count++) {
+            try (var producer = rig.producer(all.toArray(String[]::new))) {
+                for (int sent = 0; sent < lifetime && !isCalm; sent++) {
+                    String value = name + " " + number++ + " "
+                            + "x".repeat(random.nextInt(random.nextInt(200) == 0 ? 100_000 : 400));
+                    room.acquire();
+                    testimony.sent.incrementAndGet();
+                    producer.send(new ProducerRecord<>(topic, random.nextInt(PARTITIONS), null, value), (at, error) -> {
+                        if (error == null) {
+                            testimony.acknowledged.put(value, new Testimony.Place(at.partition(), at.offset()));
+                        } else {
+                            testimony.wrong(name + " was refused: " + error);
+                        }
+                        room.release();
+                    });
+                    Thread.sleep(random.nextInt(8));
+                }
+            }
+        }
+        return count;
+    }
+
+    private int consume() {
+        try (var consumer = rig.consumer(
+                "group.id=" + GROUP,
+                "enable.auto.commit=false",
+                "auto.offset.reset=earliest",
+                "max.poll.records=300")) {
+            var member = new CommittingConsumer(consumer, testimony);
+            consumer.subscribe(List.of(topic), member);
+            member.run(() -> isOver);
+        }
+        return 0;
+    }
+
+    private int lookUpCommits() throws InterruptedException {
+        try (Admin admin = Admin.create(rig.settings())) {
+            while (!isOver) {
+                try {
+                    lookUpCommits(admin);
+                } catch (ExecutionException unanswered) {
+                    note("no answer about commits: " + unanswered.getCause());
+                }
+                Thread.sleep(100);
+            }
+        }
+        return 0;
+    }
+
+    private void lookUpCommits(Admin admin) throws InterruptedException, ExecutionException {
+        long[] floors = IntStream.range(0, PARTITIONS)
+                .mapToLong(testimony.confirmed::get)
+                .toArray();
+        Map<TopicPartition, OffsetAndMetadata> answer = admin.listConsumerGroupOffsets(GROUP)
+                .partitionsToOffsetAndMetadata()
+                .get();
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            OffsetAndMetadata found = answer.get(new TopicPartition(topic, partition));
+            testimony.toldCommitted(partition, found == null ? 0 : found.offset(), floors[partition], "a look-up");
+        }
+        testimony.lookups.incrementAndGet();
+    }
+
+    /** What this member alone holds. It reads on for a while, so that a surplus would show. */
+    private List<List<String>> logAt(int member) {
+        List<List<String>> log = IntStream.range(0, PARTITIONS)
+                .<List<String>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+        try (var client = TallyClient.connect(
+                        rig.profile,
+                        ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(Rig.PATIENCE));
+                var subscriber = client.newSubscriber()) {
+            subscriber.subscribe(topic, Start.beginning()).join();
+            Rig.until("member " + member + " had served its log", () -> {
+                var messages = subscriber.poll(Duration.ofMillis(500));
+                messages.forEach(message -> log.get(message.partition()).add(message.text()));
+                return messages.isEmpty() && log.stream().mapToLong(List::size).sum() >= testimony.acknowledged.size();
+            });
+        }
+        return log;
+    }
+
+    /** Fetches receipts through the gateway, for the checker's own verifier. */
+    private int verifyReceipts() throws Exception {
+        var verifier = new ReceiptVerifier(rig.exchange.folder().rosterFile());
+        var random = new Random(seed);
+        int verified = 0;
+        try (var consumer = new KafkaConsumer<>(
+                rig.settings("max.poll.records=1"), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            for (int n = 0; n < PARTITIONS * RECEIPTS_PER_PARTITION; n++) {
+                int partition = n / RECEIPTS_PER_PARTITION;
+                var twin = new TopicPartition("__receipts." + topic, partition);
+                long offset = random.nextLong(testimony.confirmed.get(partition));
+                consumer.assign(List.of(twin));
+                consumer.seek(twin, offset);
+                var proven = verifier.verify(
+                        consumer.poll(Rig.PATIENCE).iterator().next().value());
+                String value = testimony.consumed.getOrDefault(new Testimony.Place(partition, offset), "");
+                assertThat(proven.offset()).isEqualTo(offset);
+                assertThat(proven.content()).isEqualTo(Fingerprint.ofContent(null, value.getBytes(UTF_8)));
+                verified++;
+            }
+        }
+        return verified;
+    }
+
+    private Future<Integer> fork(Callable<Integer> work) {
+        var task = new FutureTask<>(() -> {
+            try {
+                return work.call();
+            } catch (RuntimeException | AssertionError e) {
+                testimony.wrong("a client gave up: " + e);
+                throw e;
+            }
+        });
+        Thread.ofPlatform().daemon().start(task);
+        return task;
+    }
+}
