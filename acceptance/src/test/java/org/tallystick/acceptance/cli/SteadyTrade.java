@@ -69,7 +69,7 @@ final class SteadyTrade {
                     .exceptionally(_ -> null)
                     .join();
             send(turn % PARTITIONS);
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
     }
 
