@@ -29,6 +29,11 @@ Each run below is one group of 8-core machines under a quarter of the peak. Time
   the last row one node's replica thread stayed full, and that node fell seconds behind.
 - ZGC cut the p99 of a proposal's trip from about 22 ms to 15, but one noisy machine hid any gain. It was not tried again.
 
+## Many small machines
+
+Since the tunnel's delay grows with what one machine carries, the same 32 cores a member went from four machines to eight. The p50 fell from 55 ms to 34 and the p99 from 169 to 80,
+for 8% more of the brokers' CPU. The code was a quarter of an hour newer, too. For the same reason the clients want many machines: with 2,900 on each, their own round trip was 5 to 11 ms.
+
 ## Wrong guesses
 
 - *Slow disks.* Two nodes of the first run wrote a third less than the rest, and fell 40 s behind. But their disks took 1.7 GB/s when asked. The host was
@@ -36,6 +41,7 @@ Each run below is one group of 8-core machines under a quarter of the peak. Time
   says that it is catching up.
 - *Fresh pages,* perhaps. Writing and syncing 1 MiB takes 3 to 5 ms into new page cache on these machines, and 0.3 to 0.6 into recycled pages. A node that
   stops recycling its journal would pay that, but it was not shown to be what kept those two behind.
+- *Congestion control.* These machines use BBR, whose window follows the shortest round trip that it has seen. But the peak's p99 was 172 ms with CUBIC, and 169 with BBR.
 - *Sleeping cores.* Keeping every core busy at the lowest priority did not shorten the probe's round trip. Four such runs, with and without that and a pace of 1 ms, had all
   6,000 partitions in one group at 62,500 messages a second. Each had a node fall behind: p99 2.4, 3.5 and 5.9 s, and in the fourth 28,068 publishes were unanswered at the end.
 - *A storm after the power cut.* The first blackout had a tail of 10 s for half a minute after the nodes were back. The clients of one load machine were leaving all
@@ -44,4 +50,4 @@ Each run below is one group of 8-core machines under a quarter of the peak. Time
 ## Clocks
 
 The machines' clocks began tens of milliseconds apart and drifted by up to 20 parts in a million. Before each run every one was set from the same
-machine, by the quickest of 150 round trips, and its rate was corrected. After a run they were within 1.4 ms, and most within 0.5.
+machine, by the quickest of 150 round trips, and its rate was corrected. After a run they were within 2.4 ms, and most within 0.5.
