@@ -31,6 +31,9 @@ Putting Kafka's numbers into a hidden header would have needed no storing, but e
 - That a producer has one epoch. The Java client raises it for one partition while others are still in flight, so there is one for each partition.
 - That the client library's topic was good enough for finding the right error. It never changes once found, so a right that was granted later stayed refused.
 
+**One that an attacker's review caught.** A quorum's latest proof is not always the latest write: liars can acknowledge one and keep its certificate from the rest. A new
+process now writes the value back under the next sequence number before it relies on it. The log refuses that, with proof, if anything lies between.
+
 ## One batch, one slice
 
 Kafka answers with the first offset, and the client counts on from it. The library cut slices at 64 KiB, and others' messages could come in between.

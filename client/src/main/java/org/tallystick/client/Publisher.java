@@ -130,6 +130,10 @@ public final class Publisher implements AutoCloseable {
         return client.call(() -> engine().nextSequence(partition));
     }
 
+    CompletableFuture<Optional<Receipt>> takeOver(TopicPartition partition, Content ifNone) {
+        return client.call(() -> driver.engine.queries().takeOver(partition, engine(), ifNone));
+    }
+
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
     public CompletableFuture<Void> flush() {
         return client.call(() -> engine().flush());

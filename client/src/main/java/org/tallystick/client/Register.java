@@ -10,9 +10,11 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -79,23 +81,45 @@ public final class Register implements AutoCloseable {
         return (int) ((hash >>> 32) % found.partitionCount());
     }
 
-    /** The value that was last written, as a quorum of members can prove it. */
+    /** The value that was last written, as a quorum of members can prove it. Under attack it may be an earlier one. */
     public CompletableFuture<Optional<byte[]>> read() {
         return client.topic(topic)
                 .thenCompose(found -> client.lastOf(new TopicPartition(topic, partitionIn(found)), instance()))
                 .exceptionallyCompose(error -> isMissing(error)
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(error))
-                .thenApply(last -> last.map(receipt -> {
-                    if (!Arrays.equals(key, receipt.content().key())) {
-                        throw new ClientException(
-                                Failure.SEQUENCE_CONFLICT,
-                                "By a rare chance, '" + name
-                                        + "' has the same publisher ID as another name of this app in " + topic
-                                        + ". Choose another name.");
+                .thenApply(last -> last.map(this::valueOf));
+    }
+
+    /** Like {@link #read}, but never stale, at the price of a write. A process that goes on from the value calls this before its own writes. */
+    public CompletableFuture<Optional<byte[]>> takeOver() {
+        return foundOrCreated()
+                .thenCompose(found -> publisher()
+                        .takeOver(
+                                new TopicPartition(topic, partitionIn(found)), new Content(key, null, List.of(), null)))
+                .thenApply(last -> last.map(this::valueOf))
+                .whenComplete((value, error) -> {
+                    if (error != null) {
+                        close();
                     }
-                    return receipt.content().value();
-                }));
+                });
+    }
+
+    private CompletableFuture<Topic> foundOrCreated() {
+        return client.topic(topic)
+                .exceptionallyCompose(
+                        error -> isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error));
+    }
+
+    private byte @Nullable [] valueOf(Receipt receipt) {
+        if (!Arrays.equals(key, receipt.content().key())) {
+            throw new ClientException(
+                    Failure.SEQUENCE_CONFLICT,
+                    "By a rare chance, '" + name
+                            + "' has the same publisher ID as another name of this app in " + topic
+                            + ". Choose another name.");
+        }
+        return receipt.content().value();
     }
 
     /** Completes once this value, or a later one, is certified. Values that pile up behind a write are skipped. */
@@ -124,9 +148,7 @@ public final class Register implements AutoCloseable {
             isWriting = value != null;
         }
         if (value != null) {
-            client.topic(topic)
-                    .exceptionallyCompose(
-                            error -> isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error))
+            foundOrCreated()
                     .thenCompose(found -> publisher()
                             .send(OutgoingMessage.of(topic, value).withKey(key).withPartition(partitionIn(found))))
                     .whenComplete((receipt, error) -> {

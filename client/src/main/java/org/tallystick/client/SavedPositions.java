@@ -3,6 +3,7 @@ package org.tallystick.client;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,15 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     public CompletableFuture<Bookmarks> load() {
-        return register.read().thenApply(saved -> saved.map(Bookmarks::decode).orElse(Bookmarks.NONE));
+        return register.read().thenApply(SavedPositions::bookmarksIn);
+    }
+
+    private CompletableFuture<Bookmarks> takeOver() {
+        return register.takeOver().thenApply(SavedPositions::bookmarksIn);
+    }
+
+    private static Bookmarks bookmarksIn(Optional<byte[]> saved) {
+        return saved.map(Bookmarks::decode).orElse(Bookmarks.NONE);
     }
 
     /** Reads every partition of a topic from where it was saved, or else from {@code otherwise}. */
@@ -57,7 +66,7 @@ public final class SavedPositions implements AutoCloseable {
             before = latest;
             latest = next;
         }
-        return (before == null ? load() : before.exceptionallyCompose(error -> load()))
+        return (before == null ? takeOver() : before.exceptionallyCompose(error -> takeOver()))
                 .thenCompose(known -> {
                     Bookmarks all = known.with(newer);
                     CompletableFuture<Void> written = register.write(all.encode());

@@ -2,12 +2,16 @@ package org.tallystick.client.engine;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Header;
 import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -171,6 +175,74 @@ public final class LogQueries {
                 .thenCompose(span -> offset < span.start().nextOffset()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : receiptAt(place, offset).thenApply(Optional::of));
+    }
+
+    /**
+     * Like {@link #lastOf}, but certain. Liars can keep a certificate from every member that answers, so this publishes the last
+     * message again under the next number. The log takes that only if nothing lies between, and then fences earlier processes.
+     *
+     * @param ifNone what to publish if there is no last message
+     */
+    public CompletableFuture<Optional<Receipt>> takeOver(
+            TopicPartition name, PublisherEngine publisher, Content ifNone) {
+        return in(
+                name,
+                place -> lastOf(name, publisher.id().instance())
+                        .thenCompose(last -> new TakeOver(place, publisher, ifNone)
+                                .attempt(
+                                        last,
+                                        last.map(known -> known.sequence() + 1).orElse(0L))));
+    }
+
+    private final class TakeOver {
+        private static final int MAX_ATTEMPTS = 16;
+
+        private final Place place;
+        private final PublisherEngine publisher;
+        private final Content ifNone;
+        private int attempts;
+
+        TakeOver(Place place, PublisherEngine publisher, Content ifNone) {
+            this.place = place;
+            this.publisher = publisher;
+            this.ifNone = ifNone;
+        }
+
+        CompletableFuture<Optional<Receipt>> attempt(Optional<Receipt> last, long sequence) {
+            if (++attempts > MAX_ATTEMPTS) {
+                throw new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Another process keeps writing under this publisher ID. Stop it, then try again.");
+            }
+            Content same = last.map(Receipt::content).orElse(ifNone);
+            // Without the mark, an earlier message with the same bytes would pass for this one.
+            var marked = new Content(
+                    same.key(),
+                    same.value(),
+                    List.of(Header.of("taken-over", Long.toHexString(context.random.nextLong()))),
+                    null);
+            return publisher
+                    .send(new OutgoingMessage(place.name.topic(), place.name.partition(), sequence, marked))
+                    .thenApply(logged -> last)
+                    .exceptionallyCompose(this::learnFrom);
+        }
+
+        private CompletableFuture<Optional<Receipt>> learnFrom(Throwable error) {
+            if (error.getCause() instanceof ClientException refusal) {
+                SliceProof later = refusal.evidence().orElse(null);
+                if (later != null) {
+                    return unlessTrimmed(
+                                    place, later.firstOffset() + later.header().count() - 1)
+                            .thenCompose(last -> attempt(last, later.header().nextSequence()));
+                }
+                if (refusal.expiredEvidence().isPresent()) {
+                    return attempt(
+                            Optional.empty(),
+                            refusal.expiredEvidence().orElseThrow().entry().nextSequence());
+                }
+            }
+            return CompletableFuture.failedFuture(error);
+        }
     }
 
     private final class LatestSlice implements Survey.Inquiry {

@@ -136,6 +136,27 @@ class RestartTest {
     }
 
     @Test
+    void takingOverFindsALastMessageThatNoMemberShows() {
+        Receipt first = exchange.await(before.send(text("a")));
+        exchange.await(before.send(text("a")));
+        exchange.await(before.send(text("b")));
+        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Latest latest
+                ? new ToClient.Latest(latest.id(), latest.partition(), first.proof())
+                : message);
+        var partition = new TopicPartition(text("").topic(), 0);
+        LogQueries queries = second.engine.queries();
+
+        assertThat(exchange.await(queries.lastOf(partition, 0))).contains(first);
+        Receipt last = exchange.await(queries.takeOver(
+                        partition, second.publisher(), text("none").content()))
+                .orElseThrow();
+
+        assertThat(last.content().value()).asString().isEqualTo("b");
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "a", "b", "b");
+        assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+    }
+
+    @Test
     void twoLiarsCannotHideTheLatestSequenceNumber() {
         exchange.await(before.send(text("a")));
         exchange.nodes

@@ -199,7 +199,7 @@ final class Lease {
     }
 
     CompletableFuture<Lease> load() {
-        return register.read()
+        return register.takeOver()
                 .thenApply(saved -> saved.map(bytes -> ByteReader.decode(bytes, this::restore))
                         .orElse(this));
     }

@@ -55,7 +55,7 @@ final class Leases {
             return CompletableFuture.completedFuture(count);
         }
         Register counted = app.client().register(nameOf("count"));
-        return counted.read()
+        return counted.takeOver()
                 .thenApply(saved -> saved.map(bytes -> ByteReader.decode(bytes, ByteReader::u16))
                         .orElse(0))
                 .thenCompose(size -> Futures.forEach(
