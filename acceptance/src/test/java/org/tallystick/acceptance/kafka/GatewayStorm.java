@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -37,6 +38,7 @@ public final class GatewayStorm {
     private static final int PARTITIONS = 6;
     private static final int ROUNDS = 10;
     private static final int RECEIPTS_PER_PARTITION = 40;
+    private static final int BULK_RECORDS = 9_000;
     private static final String GROUP = "billing";
 
     private final Rig rig;
@@ -69,6 +71,7 @@ public final class GatewayStorm {
                 fork(() -> produce("eager", Integer.MAX_VALUE, "linger.ms=0", "batch.size=2000")),
                 fork(() -> produce("packed", Integer.MAX_VALUE, "linger.ms=40", "compression.type=zstd")),
                 fork(() -> produce("plain", Integer.MAX_VALUE, "compression.type=none")),
+                fork(this::produceInBulk),
                 // A producer's first batch in a partition takes another path, so these are kept short.
                 fork(() -> produce("brief", 40, "linger.ms=0")),
                 fork(() -> produce("short", 400, "compression.type=lz4")));
@@ -110,11 +113,12 @@ public final class GatewayStorm {
         int receipts = verifyReceipts();
         int cases = Accusations.requireOnly(
                 weather.liars.stream().map(rig.exchange.roster()::memberName).toList(), rig.exchange);
-        return ("Held, seed %d: %s records from %d producers, %s commits, %s resumptions, %s look-ups, %d receipts,"
+        return ("Held, seed %d: %s records (%d at unknown offsets) from %d producers, %s commits, %s resumptions, %s look-ups, %d receipts,"
                         + " %d gateways killed, liars %s, %d files of evidence, faults %s")
                 .formatted(
                         seed,
                         testimony.sent,
+                        testimony.acknowledged.values().stream().filter(place -> place.offset() < 0).count(),
                         producerCount,
                         testimony.commits,
                         testimony.resumptions,
@@ -153,25 +157,14 @@ public final class GatewayStorm {
     /** Runs one idempotent producer after another, each for this many records. Returns how many there were. */
     private int produce(String name, int lifetime, String... settings) throws InterruptedException {
         var random = new Random(seed + name.hashCode());
-        var all = new ArrayList<>(List.of(settings));
-        all.addAll(List.of("enable.idempotence=true", "delivery.timeout.ms=600000", "max.block.ms=600000"));
         var room = new Semaphore(3_000);
         int count = 0;
         for (long number = 0; !isCalm; count++) {
-            try (var producer = rig.producer(all.toArray(String[]::new))) {
+            try (var producer = patientProducer(settings)) {
                 for (int sent = 0; sent < lifetime && !isCalm; sent++) {
                     String value = name + " " + number++ + " "
                             + "x".repeat(random.nextInt(random.nextInt(200) == 0 ? 100_000 : 400));
-                    room.acquire();
-                    testimony.sent.incrementAndGet();
-                    producer.send(new ProducerRecord<>(topic, random.nextInt(PARTITIONS), null, value), (at, error) -> {
-                        if (error == null) {
-                            testimony.acknowledged.put(value, new Testimony.Place(at.partition(), at.offset()));
-                        } else {
-                            testimony.wrong(name + " was refused: " + error);
-                        }
-                        room.release();
-                    });
+                    send(producer, random.nextInt(PARTITIONS), value, room);
                     Thread.sleep(random.nextInt(8));
                 }
             }
@@ -179,12 +172,49 @@ public final class GatewayStorm {
         return count;
     }
 
+    /** Each batch needs several slices, so a gateway can die with a part of it logged. */
+    private int produceInBulk() throws InterruptedException {
+        var random = new Random(seed);
+        var room = new Semaphore(BULK_RECORDS);
+        try (var producer = patientProducer("batch.size=1000000", "linger.ms=60000")) {
+            for (long number = 0; !isCalm; ) {
+                int partition = random.nextInt(PARTITIONS);
+                for (int n = 0; n < BULK_RECORDS; n++) {
+                    send(producer, partition, Testimony.BULK + " " + number++, room);
+                }
+                producer.flush();
+                Thread.sleep(random.nextInt(4_000));
+            }
+        }
+        return 1;
+    }
+
+    private KafkaProducer<String, String> patientProducer(String... settings) {
+        var all = new ArrayList<>(List.of(settings));
+        all.addAll(List.of("enable.idempotence=true", "delivery.timeout.ms=600000", "max.block.ms=600000"));
+        return rig.producer(all.toArray(String[]::new));
+    }
+
+    private void send(KafkaProducer<String, String> producer, int partition, String value, Semaphore room)
+            throws InterruptedException {
+        room.acquire();
+        testimony.sent.incrementAndGet();
+        producer.send(new ProducerRecord<>(topic, partition, null, value), (at, error) -> {
+            if (error == null) {
+                testimony.acknowledged.put(value, new Testimony.Place(at.partition(), at.offset()));
+            } else {
+                testimony.wrong("a record was refused: " + error);
+            }
+            room.release();
+        });
+    }
+
     private int consume() {
         try (var consumer = rig.consumer(
                 "group.id=" + GROUP,
                 "enable.auto.commit=false",
                 "auto.offset.reset=earliest",
-                "max.poll.records=300")) {
+                "max.poll.records=1500")) {
             var member = new CommittingConsumer(consumer, testimony);
             consumer.subscribe(List.of(topic), member);
             member.run(() -> isOver);

@@ -13,6 +13,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What Kafka clients sent and got back. A value is its producer's name, its number there and padding. Thread-safe. */
 final class Testimony {
+    /** The producer whose batches take several slices. It alone may be told that an offset is unknown. */
+    static final String BULK = "bulk";
+
     record Place(int partition, long offset) {}
 
     final Map<String, Place> acknowledged = new ConcurrentHashMap<>();
@@ -62,7 +65,7 @@ final class Testimony {
             for (int offset = 0; offset < log.get(partition).size(); offset++) {
                 var place = new Place(partition, offset);
                 String value = log.get(partition).get(offset);
-                assertThat(acknowledged.get(value)).as("acknowledged place").isEqualTo(place);
+                assertThat(acknowledged.get(value)).as("acknowledged place").isIn(place, value.startsWith(BULK) ? new Place(partition, -1) : place);
                 assertThat(consumed.get(place)).as("consumed at %s", place).isEqualTo(value);
                 String[] parts = value.split(" ", 3);
                 long number = Long.parseLong(parts[1]);
