@@ -32,12 +32,12 @@ final class OfflineReceipts {
         Path folder = Files.createTempDirectory(rosterFile.getParent(), "receipts");
         var command = new ArrayList<>(List.of(
                 "node", TallyProcess.ROOT.resolve("verifier/dist/src/cli.js").toString(), rosterFile.toString()));
+        List<Map<String, Object>> verdicts = receipts.parallelStream().map(receipt -> ProofFiles.check(receipt.encode(), roster).fields()).toList();
         var sampled = new ArrayList<JsonNode>();
         var inconclusive = new ArrayList<Receipt>();
         for (int n = 0; n < receipts.size(); n++) {
             Receipt receipt = receipts.get(n);
-            Map<String, Object> verdict =
-                    ProofFiles.check(receipt.encode(), roster).fields();
+            Map<String, Object> verdict = verdicts.get(n);
             assertThat(verdict)
                     .containsEntry("valid", true)
                     .containsEntry("partition", receipt.partitionId())
