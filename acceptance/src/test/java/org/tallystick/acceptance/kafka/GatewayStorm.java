@@ -118,7 +118,9 @@ public final class GatewayStorm {
                 .formatted(
                         seed,
                         testimony.sent,
-                        testimony.acknowledged.values().stream().filter(place -> place.offset() < 0).count(),
+                        testimony.acknowledged.values().stream()
+                                .filter(place -> place.offset() < 0)
+                                .count(),
                         producerCount,
                         testimony.commits,
                         testimony.resumptions,

@@ -65,7 +65,9 @@ final class Testimony {
             for (int offset = 0; offset < log.get(partition).size(); offset++) {
                 var place = new Place(partition, offset);
                 String value = log.get(partition).get(offset);
-                assertThat(acknowledged.get(value)).as("acknowledged place").isIn(place, value.startsWith(BULK) ? new Place(partition, -1) : place);
+                assertThat(acknowledged.get(value))
+                        .as("acknowledged place")
+                        .isIn(place, value.startsWith(BULK) ? new Place(partition, -1) : place);
                 assertThat(consumed.get(place)).as("consumed at %s", place).isEqualTo(value);
                 String[] parts = value.split(" ", 3);
                 long number = Long.parseLong(parts[1]);

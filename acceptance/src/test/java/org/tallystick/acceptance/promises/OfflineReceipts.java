@@ -32,7 +32,9 @@ final class OfflineReceipts {
         Path folder = Files.createTempDirectory(rosterFile.getParent(), "receipts");
         var command = new ArrayList<>(List.of(
                 "node", TallyProcess.ROOT.resolve("verifier/dist/src/cli.js").toString(), rosterFile.toString()));
-        List<Map<String, Object>> verdicts = receipts.parallelStream().map(receipt -> ProofFiles.check(receipt.encode(), roster).fields()).toList();
+        List<Map<String, Object>> verdicts = receipts.parallelStream()
+                .map(receipt -> ProofFiles.check(receipt.encode(), roster).fields())
+                .toList();
         var sampled = new ArrayList<JsonNode>();
         var inconclusive = new ArrayList<Receipt>();
         for (int n = 0; n < receipts.size(); n++) {
