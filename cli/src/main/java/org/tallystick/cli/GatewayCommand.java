@@ -10,9 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
@@ -124,8 +123,9 @@ final class GatewayCommand implements Callable<Integer> {
                     Path app)
             throws IOException {
         ClientProfile.read(app);
-        String password = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal)
-                ? new String(Objects.requireNonNull(System.console()).readPassword("Password for %s: ", name))
+        Optional<Console> terminal = Terminal.find();
+        String password = terminal.isPresent()
+                ? new String(terminal.get().readPassword("Password for %s: ", name))
                 : new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
         if (password == null || password.isEmpty()) {
             throw new CommandException("No password was given, so nothing was changed.");

@@ -1,7 +1,5 @@
 package org.tallystick.cli;
 
-import java.io.Console;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -11,8 +9,7 @@ import java.util.function.DoubleSupplier;
 final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 40;
 
-    private final boolean isTerminal =
-            Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    private final boolean isTerminal = Terminal.find().isPresent();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final String label;
     private final DoubleSupplier fraction;

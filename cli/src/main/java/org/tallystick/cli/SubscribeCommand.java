@@ -1,7 +1,6 @@
 package org.tallystick.cli;
 
 import java.io.BufferedOutputStream;
-import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
@@ -130,7 +128,7 @@ final class SubscribeCommand implements Callable<Integer> {
     private void print(Subscriber subscriber, @Nullable SavedPositions saved) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
-        boolean isTerminal = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
+        boolean isTerminal = Terminal.find().isPresent();
         long printed = 0;
         while (printed < max) {
             List<Message> messages = poll(subscriber);

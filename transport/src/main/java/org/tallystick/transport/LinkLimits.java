@@ -12,9 +12,6 @@ import org.tallystick.ledger.log.Limits;
  * @param handshakeTimeout from the first attempt to connect until the greeting is over
  */
 public record LinkLimits(int maxInboundFrameBytes, int writableBytes, int maxQueuedBytes, Duration handshakeTimeout) {
-    /** The largest frame that a client may send. */
-    public static final int MAX_CLIENT_FRAME_BYTES = 4 * Limits.MIB;
-
     /** For a client's end of its connection to a node. */
     public static final LinkLimits CLIENT =
             new LinkLimits(Limits.MAX_FRAME_BYTES, Limits.MIB, 64 * Limits.MIB, Duration.ofSeconds(10));

@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -25,11 +26,7 @@ public final class Listener implements AutoCloseable {
     }
 
     public synchronized int port() {
-        return ((java.net.InetSocketAddress) Objects.requireNonNull(channel).localAddress()).getPort();
-    }
-
-    public synchronized int openConnections() {
-        return open.size();
+        return ((InetSocketAddress) Objects.requireNonNull(channel).localAddress()).getPort();
     }
 
     /** Stops listening, and closes the connections. */

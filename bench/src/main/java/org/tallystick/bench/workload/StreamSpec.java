@@ -26,10 +26,6 @@ public record StreamSpec(
         return topics * partitions;
     }
 
-    public int maxSizeBytes() {
-        return size.stream().mapToInt(SizeRow::maxBytes).max().orElseThrow();
-    }
-
     public double meanSizeBytes() {
         double weighted = size.stream()
                 .mapToDouble(row -> row.weight() * (row.minBytes() + row.maxBytes()) / 2)

@@ -2,7 +2,6 @@ package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -99,11 +98,6 @@ public final class LogSummary implements Encodable {
     /** The tree over the chain hashes so far. */
     public Accumulator history() {
         return history.copy();
-    }
-
-    /** True if the checkpoint that follows this height may yet become the trim point. */
-    public boolean mayStartAt(long height) {
-        return IntStream.range(0, marks.count()).anyMatch(mark -> marks.height(mark) == height);
     }
 
     public void add(Batch batch) {
