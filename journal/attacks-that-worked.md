@@ -28,7 +28,7 @@ Four more were fixed from reading alone. Unfinished large frames drew on one bud
 times their size in hashes, which no allowance counted. A home could restart a publisher's timer by flapping its standing.
 A lying witness could keep the one trial of staleness busy.
 
-**Still open.** These need quotas or access control, or cost only time:
+**Left open by that reading**, before there were quotas and access lists. These needed them, or cost only time:
 
 - A topic with a retention of 1 KiB and thousands of publishers makes every batch cost a checkpoint over all of them. So
   does each false checkpoint from a leader. Both run on the replica's thread.

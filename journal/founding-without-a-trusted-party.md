@@ -18,10 +18,11 @@ Nothing here was measured: none of it is on the way of a message.
 | A key file that others can read? | Refused by nodes and by commands that sign. | A warning in a log is not read. Client profiles are not refused, since apps get them from all kinds of secret stores. |
 
 **A hole found on the way.** The reader checked a roster's hash only if its epoch was 0. So a file with epoch 1, the true
-hash and any keys at all was accepted, by `tally verify` too. Nothing makes later epochs yet, so they are now refused.
+hash and any keys at all was accepted, by `tally verify` too. Nothing made later epochs then, so they were refused. Now each needs
+[its proof](changing-the-roster.md).
 
 **The guide is the test.** `DeployGuideTest` takes its commands from the page, runs them from the unpacked release with a
 folder for each machine, and moves only the files that the page says to send.
 
-**Still open.** People can skip the comparison, and paste the fingerprint from the draft itself. There is no rotation of
-keys, no revocation, and no support for keys in hardware.
+**Still open.** People can skip the comparison, and paste the fingerprint from the draft itself. There is no support for
+keys in hardware. [Rotation](changing-the-roster.md) and [revocation](../docs/governance.md#credentials) came later.
