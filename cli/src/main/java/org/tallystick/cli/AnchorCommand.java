@@ -3,13 +3,14 @@ package org.tallystick.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.transport.config.WholeFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,8 +36,10 @@ final class AnchorCommand implements Callable<Integer> {
                 try {
                     Receipt anchored = client.anchor(Receipt.verified(Files.readAllBytes(file), client.roster()))
                             .join();
-                    Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), anchored.encode());
-                    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                    WholeFile.write(
+                            file,
+                            anchored.encode(),
+                            PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
                     System.out.println(
                             "Anchored " + file + " in epoch " + client.roster().epoch() + ".");
                 } catch (InvalidProofException | CompletionException e) {

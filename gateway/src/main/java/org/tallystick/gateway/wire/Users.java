@@ -2,9 +2,9 @@ package org.tallystick.gateway.wire;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.tallystick.ledger.roster.Names;
 import org.tallystick.transport.config.ClientProfile;
+import org.tallystick.transport.config.WholeFile;
 
 /**
  * The file of a gateway's users. A line is {@code name salt hash profile}. It is read at each login, so changes need no
@@ -58,9 +60,8 @@ public record Users(Path file) {
     }
 
     private void save(List<String> lines) throws IOException {
-        // A temporary file can be read by its owner only.
-        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "users", ".draft");
-        Files.move(Files.write(draft, lines), file, StandardCopyOption.ATOMIC_MOVE);
+        String text = lines.stream().map(line -> line + "\n").collect(Collectors.joining());
+        WholeFile.write(file, text.getBytes(StandardCharsets.UTF_8), WholeFile.FOR_OWNER);
     }
 
     Optional<ClientProfile> profileOf(String name, String password) {

@@ -9,13 +9,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -72,12 +69,12 @@ public final class JsonFile {
     }
 
     public static void write(Path file, ObjectNode content) {
-        write(file, content, "rw-r--r--");
+        write(file, content, WholeFile.FOR_ALL);
     }
 
     /** Only the file's owner can read it, from the moment that it exists. */
     public static void writeSecret(Path file, ObjectNode content) {
-        write(file, content, "rw-------");
+        write(file, content, WholeFile.FOR_OWNER);
     }
 
     /** How {@code file} should name {@code target}, so that their folder can be moved. */
@@ -91,22 +88,8 @@ public final class JsonFile {
 
     private static void write(Path file, ObjectNode content, String permissions) {
         try {
-            // A temporary file starts out readable by its owner alone.
-            Path draft = Files.createTempFile(Files.createDirectories(folderOf(file)), ".draft", null);
-            Files.writeString(
-                    draft, newObject().put("version", VERSION).setAll(content).toPrettyString() + "\n");
-            try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                channel.force(true);
-            }
-            if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
-            }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            if (draft.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-                try (var folder = FileChannel.open(folderOf(file), StandardOpenOption.READ)) {
-                    folder.force(true);
-                }
-            }
+            String text = newObject().put("version", VERSION).setAll(content).toPrettyString() + "\n";
+            WholeFile.write(file, text.getBytes(StandardCharsets.UTF_8), permissions);
         } catch (IOException e) {
             throw new ConfigException("Cannot write " + file + ": " + e, e);
         }
