@@ -51,3 +51,8 @@ for 8% more of the brokers' CPU. The code was a quarter of an hour newer, too. F
 
 The machines' clocks began tens of milliseconds apart and drifted by up to 20 parts in a million. Before each run every one was set from the same
 machine, by the quickest of 150 round trips, and its rate was corrected. After a run they were within 2.4 ms, and most within 0.5.
+
+## Runs that are not in the results
+
+A rehearsal on 14 machines of 2 cores, at 5,000 messages a second, had a p50 of 49 ms and a p99 of 101. Three attempts failed before any load, through mistakes in the scripts
+that started the parts. A first try of Kafka ran out of open files, with 2,150 of its clients in one load process.
