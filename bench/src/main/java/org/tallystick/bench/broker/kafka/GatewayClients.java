@@ -83,7 +83,24 @@ final class GatewayClients implements Clients {
     @Override
     public boolean readBack(int member, long[] ends, Subscriber.Listener listener)
             throws IOException, InterruptedException {
-        return direct.readBack(member, ends, listener);
+        return direct.readBack(member, ends, new Subscriber.Listener() {
+            /** Kafka's clients never learn the exchange's publisher, number or chain hash, so the payload's stamp counts. */
+            @Override
+            public void delivered(Subscriber.Delivery held) {
+                listener.delivered(new Subscriber.Delivery(
+                        held.partition(), held.offset(), null, -1, held.key(), held.value(), null));
+            }
+
+            @Override
+            public void gap(int partition, long from, long to) {
+                listener.gap(partition, from, to);
+            }
+
+            @Override
+            public void failed(Throwable cause) {
+                listener.failed(cause);
+            }
+        });
     }
 
     @Override
