@@ -20,3 +20,33 @@ fault at a time. None killed the gateway while nodes failed, or cut the power du
    had just crashed. It now counts from the exit. The same seed then passed.
 
 **Can the gateway's storm fail?** Two planted bugs, seed 103. Confirming a commit before it is stored gave stale answers. Forgetting the producers' leases at a restart stalled the clients.
+
+## What was run
+
+All on one machine of 32 cores, shared with builds and other exchanges, at a load average of 20 to 280. In the workloads, each seed also shuffled the members. `power-cuts` and
+`lies-and-expiry` ran at scale 0.4, each with three more faults: a restart, and more lies or crashes. Every run of a workload had a read-back, though little or nothing is left for that of `lies-and-expiry`.
+
+| Commit | Run | Seeds | Acknowledged | Result |
+|---|---|---|---|---|
+| fabaa834 | `pile-up` | 6100 | 241,822, all | The false alarm above |
+| | `power-cuts` | 6101 | 116,906, all | Held |
+| | `lies-and-expiry` | 6102 | 112,010, all but 3 | No violation. The backlog had not quite cleared at the end. |
+| cffab8be | gateway | 101 to 107 | 623,746, all | Held, through 95 killed gateways. Only the last three had batches of several slices. |
+| | roster | 201 | 35,353, all | **Failed**: the newcomer was called a liar |
+| dca1fc43 | `pile-up`; `lies-and-expiry` | 6100; 6102 | 241,822; 112,013, all | Held |
+| | roster | 201 to 203 | 88,274, all | Held |
+| f8a29243 | `power-cuts` | 7301 | 116,960, all | Held |
+| | gateway | 301 to 303 | 379,475, all | Held, through 41 killed gateways |
+| | roster | 401, 402 | 83,088, all | Held |
+| | `pile-up` | 7300 | 180,911 of 240,904 | **Failed**: 60,209 NEVER_ACKNOWLEDGED |
+| | `lies-and-expiry` | 7302 | 106,802 of 111,815 | **Failed**: 5,006 NEVER_ACKNOWLEDGED |
+| | Those two again, with less beside them | the same | all | Held |
+
+No run lost, doubled, reordered or altered an acknowledged message, and no evidence named an honest member. Gateway seed 304 and roster seeds 403 and 404 were stopped early, to free the machine.
+
+**The two failures are open.** They ran among six exchanges and `./check`, and each node had about a third of a core. After the first power cut, acknowledgements all but stopped for 120 s and 85 s. They
+were flowing fast again when the runs ended, so nothing was wedged. In `pile-up` the first wiped member had not rejoined when the second was wiped, which with the liar made three faulty for a while. The repeat points to
+starvation, but does not show that recovery is free of a storm of its own: there were 5,017 and 2,662 leader changes, and even the repeats had 30 s with hardly an acknowledgement. Running both seeds on an idle machine, and then with
+each node held to a fraction of a core, would settle it.
+
+**Not covered.** No storm changes a right or a rate, adds a group or lets history expire. The gateway's app is censored only if member 6 lies, which it did in one seed.
