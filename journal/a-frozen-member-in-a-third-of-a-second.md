@@ -54,7 +54,7 @@ Much of the burst is code that runs for the first time. In one run at scale 0.1,
 | The others' median in its worst 0.2 s, in ms (about 28 before) | 184 | 77 | 157 | 44 | 45 | 59 | 59 |
 | Resumed in, s | 0.8 | 1.2 | 0.9 | 0.8 | 0.9 | 0.8 | 1.1 |
 
-So rehearsing a failover as a node starts is the most promising next step. The worst first freeze seen at this scale had a median of 395 ms.
+So rehearsing a failover as a node starts is the most promising next step, and [separate machines agree](the-first-failover.md). The worst first freeze seen at this scale had a median of 395 ms.
 In the even freezes the pace rose at once, as it used to, and no difference showed, so the slow rise is unproven. In the second
 after each return the median was 59 to 109 ms, and every stage was slower alike, syncs included, as on a machine with no core to spare.
 

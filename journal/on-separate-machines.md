@@ -46,6 +46,7 @@ for 8% more of the brokers' CPU. The code was a quarter of an hour newer, too. F
   6,000 partitions in one group at 62,500 messages a second. Each had a node fall behind: p99 2.4, 3.5 and 5.9 s, and in the fourth 28,068 publishes were unanswered at the end.
 - *A storm after the power cut.* The first blackout had a tail of 10 s for half a minute after the nodes were back. The clients of one load machine were leaving all
   seven members alike. Its tunnel could not pass more than about 75,000 packets a second, and had dropped 740,000. Give a load machine at most 2,500 clients here.
+- *That the nodes ran as they ship.* The benchmark gave each a seventh of its machine. It came out while looking into [the first failover](the-first-failover.md).
 
 ## Clocks
 
