@@ -1,6 +1,6 @@
 # When the disk slows down
 
-**Problem, still open.** `peak.yaml` at scale 0.2 runs at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. The figures are in
+**Problem, still open.** `peak.yaml` at scale 0.2 ran at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. On a quiet host it is now 30 to 57 ms, and then 10 s. The figures are in
 [docs/performance.md](../docs/performance.md). Cores are half idle meanwhile.
 
 **What is known.**
@@ -25,5 +25,22 @@ exploring: most ended before the disk slowed, or were blamed on a neighbour.
    Holding publishers at the door would be better. **Done:** [never-standing-still.md](never-standing-still.md).
 2. Keep an overload from feeding itself. Clients whose slices wait 2 s send them again and change member, thousands at once, and
    leaders are deposed for a slowness that is the disk's. **Done:** [an-overload-that-does-not-feed-itself.md](an-overload-that-does-not-feed-itself.md).
-3. Write less: publishers by number and not by their 85 bytes, and leaves by reference. That is about 15%.
-4. Measure with a disk for each member, as they will have in life.
+3. Write less: publishers by number and not by their 85 bytes, and leaves by reference. That is about 15%. **Mostly done:** [packing-the-journal.md](packing-the-journal.md).
+4. Measure with a disk for each member, as they will have in life. **Done:** [on-separate-machines.md](on-separate-machines.md).
+
+## After those changes
+
+`peak.yaml` at 1ec1ee5 on a quiet machine, twice, with the disk logged every 5 s:
+
+| | Written, MB/s | A write takes | Delivery p99 of 5 s |
+|---|---|---|---|
+| At full load, up to about 17 GB | 530 to 560 | 0.2 to 0.3 ms | 33 to 57 ms |
+| The next 30 s | 350 to 470 | 29 to 52 ms | Rising to 12 and 13 s |
+| Afterwards | Up to 680 and 720 | Back to 0.7 ms | 71 and 32 ms, once the backlog had gone |
+
+No leader changed, no publish failed and no node passed 1,885 MB. The disk recovered under load. A third run, on a busy host, got only
+260 to 340 MB/s for 35 s, and 24,610 publishes failed. `firehose.yaml` met the same slowing after about 14 GB, at 950 MB/s. At 430 MB/s, six runs of 17 GB each never met it.
+
+**The cause is outside the virtual machine, as far as we can tell, but we cannot predict it.** On another machine the disk fell from 560 to 340-390 MB/s for
+only 3 s, after about 27 GB, with no discards under way. There a plain script wrote 570 MB/s for 80 s with one short hiccup. So the volume alone does not
+explain it, and our pattern of writes may play a part. Replaying a run's writes from a script would tell.
