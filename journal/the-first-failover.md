@@ -71,7 +71,8 @@ With [a lone node's options](../docs/benchmarks.md#several-machines) the largest
 
 - How the burst divides between running uncompiled code, waiting for the cores that the compilers take, and the clients' own compiling. No run removed one of them alone.
 - Why two earlier runs took 2.2 and 2.3 s to resume. Those had other machines and older code. Here the slowest messages at the whole peak were mostly those whose publisher had to move.
-- Why, in both runs at the whole peak, affected traffic had a p99 of 1.7 and 2.3 s in one second, 6 s after member 1 woke, when its nodes had just become current and its clients could go home. The slowest messages took about 3 s from second 78 to 84. The first run had a p99 of 0.9 s at that point of its first return.
+- Why, in both runs at the whole peak, affected traffic had a p99 of 1.7 and 2.3 s in one second, 6 s after member 1 woke, when its nodes had just become current and its clients could go home. The slowest messages took about 3 s from second 78 to 84,
+  and publishers left member 1 again 225 and 472 times, because a publish went unacknowledged. It came at the same moment in both runs, so it is probably a defect and not a slow host. The first run had a p99 of 0.9 s at that point of its first return.
 - Freezes of 25 s, or of two members.
 
 ## What would close the gap
