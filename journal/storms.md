@@ -41,12 +41,13 @@ All on one machine of 32 cores, shared with builds and other exchanges, at a loa
 | | `pile-up` | 7300 | 180,911 of 240,904 | **Failed**: 60,209 NEVER_ACKNOWLEDGED |
 | | `lies-and-expiry` | 7302 | 106,802 of 111,815 | **Failed**: 5,006 NEVER_ACKNOWLEDGED |
 | | Those two again, with less beside them | the same | all | Held |
+| db598183 | Those two, with little else on the machine | the same | all | Held. Acknowledgements stopped for about 10 s at most, and for 4 to 10 s at a power cut. |
 
 No run lost, doubled, reordered or altered an acknowledged message, and no evidence named an honest member. Gateway seed 304 and roster seeds 403 and 404 were stopped early, to free the machine.
 
 **The two failures are open.** They ran among six exchanges and `./check`, and each node had about a third of a core. After the first power cut, acknowledgements all but stopped for 120 s and 85 s. They
 were flowing fast again when the runs ended, so nothing was wedged. In `pile-up` the first wiped member had not rejoined when the second was wiped, which with the liar made three faulty for a while. The repeat points to
-starvation, but does not show that recovery is free of a storm of its own: there were 5,017 and 2,662 leader changes, and even the repeats had 30 s with hardly an acknowledgement. Running both seeds on an idle machine, and then with
-each node held to a fraction of a core, would settle it.
+starvation, but does not show that recovery is free of a storm of its own: there were 5,017 and 2,662 leader changes, and even the repeats had 30 s with hardly an acknowledgement. With the cores to themselves, neither seed shows such a gap. Running them with
+each node held to a fraction of a core would show how much of it is a storm.
 
 **Not covered.** No storm changes a right or a rate, adds a group or lets history expire. The gateway's app is censored only if member 6 lies, which it did in one seed.
