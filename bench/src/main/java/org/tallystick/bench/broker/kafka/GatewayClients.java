@@ -84,7 +84,8 @@ final class GatewayClients implements Clients {
     public boolean readBack(int member, long[] ends, Subscriber.Listener listener)
             throws IOException, InterruptedException {
         return direct.readBack(member, ends, new Subscriber.Listener() {
-            /** Kafka's clients never learn the exchange's publisher, number or chain hash, so the payload's stamp counts. */
+            // Kafka's clients never learn the exchange's publisher, number or chain hash, so the payload's stamp
+            // counts.
             @Override
             public void delivered(Subscriber.Delivery held) {
                 listener.delivered(new Subscriber.Delivery(
