@@ -14,7 +14,9 @@ export interface SignedSlice {
   member: number;
   app: string;
   signingKey: Bytes;
-  instance: number;
+  instance: bigint;
+  /** 0 for a named publisher ID. */
+  expiresAtMillis: bigint;
   partition: number;
   firstSequence: bigint;
   count: number;
@@ -61,10 +63,11 @@ function readSliceStart(reader: Reader) {
   const app = reader.name();
   const signingKey = reader.key();
   reader.key(); // agreement key
-  const instance = reader.u32();
+  const instance = reader.u64();
+  const expiresAtMillis = reader.u64();
   const partition = reader.u32();
   reader.u64(); // session
-  return { member, app, signingKey, instance, partition, firstSequence: reader.u64() };
+  return { member, app, signingKey, instance, expiresAtMillis, partition, firstSequence: reader.u64() };
 }
 
 function readAuthorship(reader: Reader): SignedSlice["authorship"] {

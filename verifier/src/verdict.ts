@@ -14,7 +14,9 @@ export interface ReceiptVerdict extends Valid {
   chainHash: string;
   member: number;
   app: string;
-  instance: number;
+  instance: string;
+  /** When the publisher ID expires, or "0" for a named one. */
+  expiresAtMillis: string;
   sequence: string;
   recordHash: string;
 }

@@ -44,7 +44,8 @@ final class MessageLines {
                 .put("member", message.publisherMember())
                 .put("app", message.publisherApp())
                 .put("key", message.publisher().app().keys().signing().toString())
-                .put("instance", message.publisher().instance())
+                // As text, since JSON's readers round numbers above 2^53.
+                .put("instance", Long.toString(message.publisher().instance()))
                 .put("sequence", message.sequence());
         putBytes(json, "key", message.key());
         putBytes(json, "value", message.value());

@@ -138,7 +138,7 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
     }
 
-    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, int instance) {
+    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
         return call(() -> driver.engine.queries().lastOf(partition, instance));
     }
 

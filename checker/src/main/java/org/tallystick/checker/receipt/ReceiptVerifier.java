@@ -57,7 +57,8 @@ public final class ReceiptVerifier {
         String app = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
-        in.u32(); // its instance
+        in.u64(); // its instance
+        in.u64(); // its expiry
         byte[] publisherId = in.since(sliceStart);
         int partition = in.u32();
         in.u64(); // the session

@@ -154,7 +154,7 @@ public final class LogQueries {
     }
 
     /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
-    public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, int instance) {
+    public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
         var publisher = new PublisherId(context.identity.credential().app(), instance);
         return in(name, place -> {
             var latest = new LatestSlice(publisher, place.partition);

@@ -38,7 +38,8 @@ public sealed interface Verdict {
             fields.put("chainHash", receipt.chainHash().toString());
             fields.put("member", publisher.app().member());
             fields.put("app", publisher.app().name());
-            fields.put("instance", publisher.instance());
+            fields.put("instance", Long.toString(publisher.instance()));
+            fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
             return fields;

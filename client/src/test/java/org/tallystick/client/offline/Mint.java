@@ -121,7 +121,7 @@ final class Mint {
     /** One of a request's two slices, so that its authorship has a path. */
     Slice slice(int partition, long sequence, List<byte[]> bodies) {
         var records = Records.of(bodies);
-        var publisher = new PublisherId(new AppId(0, "release-desk", app.publicKeys()), 2);
+        var publisher = new PublisherId(new AppId(0, "release-desk", app.publicKeys()), (1L << 61) + 2, 1L << 42);
         List<SliceHeader> headers = Stream.of(partition + 1, partition)
                 .map(id -> new SliceHeader(publisher, id, 5, sequence, records.count(), records.root()))
                 .toList();

@@ -5,33 +5,58 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
 
 /**
- * The owner of one run of sequence numbers in each partition. An app tells its own publishers apart by instance.
+ * The owner of one run of sequence numbers in each partition. An app tells its own publishers apart by instance and expiry.
+ *
+ * <p>An <b>expiring</b> ID has an instance drawn at random, and no batch whose time has reached its expiry may hold a slice of
+ * it. The expiry is part of the ID, so it is signed with every slice, and another expiry makes another ID. A <b>named</b> ID has
+ * none: the app chooses its instance, and uses it again after a restart.
  *
  * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
  * object, whose hash is known.
  */
 public final class PublisherId implements Encodable {
+    /** The expiry of a named ID. */
+    public static final long NO_EXPIRY = 0;
+
+    /** Instances are below this. */
+    public static final long INSTANCES = 1L << 62;
+
     /** Shared without locks: entries are immutable, and a lost one is only made again. */
     private static final @Nullable PublisherId[] RECENT = new PublisherId[1 << 16];
 
     private static final long MIXER = 0x9e3779b97f4a7c15L;
-    private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 4;
+    private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 2 * Long.BYTES;
 
     private final AppId app;
-    private final int instance;
+    private final long instance;
+    private final long expiresAtMillis;
     private final byte[] encoded;
     private final long fingerprint;
 
-    public PublisherId(AppId app, int instance) {
+    /** A named ID. */
+    public PublisherId(AppId app, long instance) {
+        this(app, instance, NO_EXPIRY);
+    }
+
+    public PublisherId(AppId app, long instance, long expiresAtMillis) {
+        MalformedException.require(
+                instance >= 0 && instance < INSTANCES && expiresAtMillis >= 0 && expiresAtMillis < 1L << 62,
+                "a publisher's instance or expiry is out of range");
         this.app = app;
         this.instance = instance;
-        encoded = new ByteWriter(app.sizeBytes() + 4).put(app).u32(instance).array();
+        this.expiresAtMillis = expiresAtMillis;
+        encoded = new ByteWriter(app.sizeBytes() + 2 * Long.BYTES)
+                .put(app)
+                .i64(instance)
+                .i64(expiresAtMillis)
+                .array();
         fingerprint =
                 Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length).a();
     }
@@ -40,8 +65,21 @@ public final class PublisherId implements Encodable {
         return app;
     }
 
-    public int instance() {
+    public long instance() {
         return instance;
+    }
+
+    /** {@link #NO_EXPIRY} for a named ID. */
+    public long expiresAtMillis() {
+        return expiresAtMillis;
+    }
+
+    public boolean isNamed() {
+        return expiresAtMillis == NO_EXPIRY;
+    }
+
+    public boolean isExpiredAt(long timeMillis) {
+        return !isNamed() && timeMillis >= expiresAtMillis;
     }
 
     /** For hash tables. It is costly to make two publishers share one, but not impossible. */
@@ -54,9 +92,10 @@ public final class PublisherId implements Encodable {
     }
 
     public static PublisherId read(ByteReader in) {
-        // The last eight bytes are the end of a key, and the instance.
+        // The end of a key and the instance come just before the expiry, which is last.
         int length = BYTES_BESIDE_NAME + in.peekU16(1);
-        int slot = (int) ((in.peekI64(length - Long.BYTES) * MIXER) >>> 48);
+        long mixed = in.peekI64(length - 3 * Long.BYTES) + in.peekI64(length - 2 * Long.BYTES);
+        int slot = (int) ((mixed * MIXER) >>> 48);
         // Two places for each, or a few busy publishers would keep pushing each other out.
         for (int other = 0; other < 2; other++) {
             PublisherId recent = RECENT[slot ^ other];
@@ -64,7 +103,7 @@ public final class PublisherId implements Encodable {
                 return recent;
             }
         }
-        var read = new PublisherId(AppId.read(in), in.u32());
+        var read = new PublisherId(AppId.read(in), in.u64(), in.u64());
         RECENT[RECENT[slot] == null || RECENT[slot ^ 1] != null ? slot : slot ^ 1] = read;
         return read;
     }
