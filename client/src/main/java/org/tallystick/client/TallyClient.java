@@ -82,7 +82,11 @@ public final class TallyClient implements AutoCloseable {
 
     public Publisher newPublisher(PublisherOptions options) {
         requireOpen();
-        return new Publisher(this, driver, new PublisherId(identity.credential().app(), options.instance()), options);
+        return new Publisher(
+                this,
+                driver,
+                new PublisherId(identity.credential().app(), options.instance(), options.expiresAtMillis()),
+                options);
     }
 
     /** A subscriber to {@link Subscriber#poll}. */

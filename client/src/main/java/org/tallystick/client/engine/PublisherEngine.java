@@ -56,7 +56,7 @@ public final class PublisherEngine {
         this.context = context;
         this.routes = routes;
         this.topics = topics;
-        this.id = new PublisherId(context.identity.credential().app(), options.instance());
+        this.id = new PublisherId(context.identity.credential().app(), options.instance(), options.expiresAtMillis());
         this.compression = options.compression();
         this.session =
                 Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
