@@ -137,8 +137,7 @@ final class ProposalCommand {
         audit.ignored().stream()
                 .limit(IGNORED_RECORDS_SHOWN)
                 .forEach(record -> System.out.println("No effect, at height " + record.height() + ", from "
-                        + catalog.roster().memberName(record.loggedBy().member()) + "/"
-                        + record.loggedBy().name() + ": " + record.objection() + "."));
+                        + record.loggedBy() + ": " + record.objection() + "."));
         System.out.println("Verified " + Text.count(audit.records(), "record") + ", of which "
                 + audit.ignored().size() + " had no effect, with every certificate and vote.");
         System.out.println("The history ends at height " + catalog.head().height() + " with the hash "

@@ -58,6 +58,7 @@ final class Requests {
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (!isCheckedEnough(partition, request)
+                || request.slice().isIssuedAfter(context.epochs.at(partitions.governanceHeightToPropose()))
                 || !partitions.rights.allows(
                         partition, request.submission().slice(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);

@@ -65,6 +65,10 @@ final class MemoryGroup {
 
     final List<Host> hosts = new ArrayList<>();
     final Roster roster;
+    /** With the changes that any replica has certified. Connections would carry them to all at once. */
+    Roster latest;
+
+    final List<SigningKey> authorities;
     long now;
     long flushes;
 
@@ -73,7 +77,7 @@ final class MemoryGroup {
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final SignatureCache signatures = new SignatureCache(1 << 16);
     private final List<PrivateKeys> keys;
-    private final List<SigningKey> authorities;
+
     private final PrivateKeys appKeys = PrivateKeys.generate(random);
     private final Credential credential;
     private final Map<AppId, List<TagKey>> tagKeysByApp = new HashMap<>();
@@ -83,9 +87,9 @@ final class MemoryGroup {
         keys = IntStream.range(0, size)
                 .mapToObj(_ -> PrivateKeys.generate(random))
                 .toList();
-        authorities = IntStream.range(0, size)
+        authorities = new ArrayList<>(IntStream.range(0, size)
                 .mapToObj(_ -> SigningKey.generate(random))
-                .toList();
+                .toList());
         var address = new Address("localhost", 1);
         roster = Roster.founding(
                 "test",
@@ -96,6 +100,7 @@ final class MemoryGroup {
                 List.of(new Group(keys.stream()
                         .map(key -> new NodeEntry(key.publicKeys(), address, address))
                         .toList())));
+        latest = roster;
         credential =
                 Credential.issue(roster.exchange(), authorities.getFirst(), new AppId(0, "app", appKeys.publicKeys()));
         IntStream.range(0, size).forEach(member -> hosts.add(new Host(member)));
@@ -183,7 +188,8 @@ final class MemoryGroup {
     }
 
     private Inspector newInspector(int member) {
-        return new Inspector(new Seat(roster, 0, member), keys.get(member).agreement(), signatures, () -> now);
+        return new Inspector(
+                new Seat(roster, 0, member), () -> latest, keys.get(member).agreement(), signatures, () -> now);
     }
 
     SigningKey signingKeyOf(int member) {
@@ -340,6 +346,11 @@ final class MemoryGroup {
                     .isEqualTo(height(batches.getFirst().partition()) + 1);
             log.computeIfAbsent(batches.getFirst().partition(), _ -> new ArrayList<>())
                     .add(range.get());
+        }
+
+        @Override
+        public void rosterChanged(Roster changed) {
+            latest = changed;
         }
 
         @Override

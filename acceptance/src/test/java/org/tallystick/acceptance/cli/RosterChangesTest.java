@@ -193,6 +193,12 @@ class RosterChangesTest {
         tally("roster member railway rail-0.pub rail-1.pub --authority rail.key --out rail.member")
                 .succeeded();
         String leaving = files.roster().memberName(4);
+        clerk.createTopic("debts", 1).join();
+        try (TallyClient leaver = runtime.connect(files.issue(4, "treasury"), OPTIONS)) {
+            leaver.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(PATIENCE))
+                    .send(OutgoingMessage.ofText("debts", "We owe ten million"))
+                    .join();
+        }
         assertThat(as(0, "propose member " + leaving + " rail.member")
                         .succeeded()
                         .out())
@@ -223,6 +229,11 @@ class RosterChangesTest {
                             .out())
                     .contains("railway/wagons");
         }
+        assertThat(tally("subscribe debts --from-beginning --max 1 --json")
+                        .succeeded()
+                        .out())
+                .contains(leaving)
+                .doesNotContain("railway");
         trade.awaitProgress();
     }
 

@@ -76,12 +76,15 @@ public final class Message {
         return publisher;
     }
 
-    /** The name of the member that issued the publisher's credential. */
+    /** The name of the member that issued the publisher's credential. Its seat may have gone to another since. */
     public String publisherMember() {
         int member = publisher.app().member();
-        return member < roster.members().size() ? roster.memberName(member) : "member-" + member;
+        return member < roster.members().size()
+                ? roster.memberNameAt(after.batch().governanceHeight(), member)
+                : "member-" + member;
     }
 
+    /** The name that the member gave the app. It is that member's word. */
     public String publisherApp() {
         return publisher.app().name();
     }

@@ -50,6 +50,11 @@ public final class Authentic implements Verdict {
         return epoch < presentEpoch && checker.isVoid(submission);
     }
 
+    /** True if the key that issued its credential came in after that epoch, so that no batch of that epoch may hold it. */
+    public boolean isIssuedAfter(int batchEpoch) {
+        return epoch > batchEpoch && checker.isIssuedAfter(batchEpoch, submission);
+    }
+
     /** Checks the signature now if need be, unless its member's apps have had their few checks for the moment. */
     public boolean provesSigned() {
         isSigned = isSigned || checker.tryCheckSignature(submission);

@@ -25,6 +25,8 @@ final class KnownApps {
 
     static final class App {
         final int issuer;
+        /** The epoch in which the key that issued its credential came in. */
+        final int firstEpoch;
         /** The object is kept because its first use is slow. */
         final VerifyingKey key;
         /** Null if the app's key is one that would make the shared secret public. */
@@ -35,9 +37,10 @@ final class KnownApps {
         /** An epoch in which that key's credentials were found to count. A lost update only costs a second look. */
         private int validIn = -1;
 
-        private App(int issuer, VerifyingKey authority, VerifyingKey key, @Nullable TagKey tagKey) {
+        private App(int issuer, int firstEpoch, VerifyingKey authority, VerifyingKey key, @Nullable TagKey tagKey) {
             this.authority = authority;
             this.issuer = issuer;
+            this.firstEpoch = firstEpoch;
             this.key = key;
             this.tagKey = tagKey;
         }
@@ -119,6 +122,7 @@ final class KnownApps {
         var id = credential.app();
         var app = new App(
                 id.member(),
+                roster.lineage().firstEpochOf(id.member(), authority),
                 authority,
                 id.keys().signing(),
                 secret.agree(id.keys().agreement(), roster.exchange(), id).orElse(null));

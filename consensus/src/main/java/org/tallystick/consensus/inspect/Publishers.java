@@ -21,6 +21,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -127,7 +128,7 @@ final class Publishers {
             for (int i = 0; i < count; i++) {
                 Admission admission = entry.admissions().get(i);
                 App app = apps.remembered(slices.get(i).header().publisher(), admission);
-                if (app == null || apps.isVoid(app) || !isVouchedByTag(app, slices.get(i), admission)) {
+                if (app == null || !countsIn(entry.batch(), app) || !isVouchedByTag(app, slices.get(i), admission)) {
                     return false;
                 }
             }
@@ -167,12 +168,20 @@ final class Publishers {
             Slice slice = slices.get(i);
             Admission admission = entry.admissions().get(i);
             App app = appOf(slice, admission);
-            if (apps.isVoid(app)
+            if (!countsIn(entry.batch(), app)
                     || (!isVouchedByTag(app, slice, admission) && !isSignedOrDoubt(app, slice, admission, result))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * Readers name the member that held the seat in the batch's epoch. So a credential must be of that epoch as well as of
+     * this one, or a leader could log a successor's message under the name of the member that it replaced.
+     */
+    private boolean countsIn(Batch batch, App app) {
+        return app.firstEpoch <= batch.header().epoch() && !apps.isVoid(app);
     }
 
     /**
@@ -191,6 +200,11 @@ final class Publishers {
         check(!isSigned(app, doubt.header(), doubt.authorship()), "a doubted slice is well signed");
         suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
         return true;
+    }
+
+    boolean isIssuedAfter(int epoch, Submission submission) {
+        App app = apps.find(submission.header().publisher(), submission.admission());
+        return app == null || app.firstEpoch > epoch;
     }
 
     boolean isVoid(Submission submission) {

@@ -19,8 +19,6 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.Lineage;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.roster.Tenure;
 
@@ -103,10 +101,7 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
         // A node with a new key may have a new disk, or a new owner, and knows nothing of what the old one signed.
         check(key.equals(verifier.verifyVote(group, second, index)), "the two votes are under different keys");
         int member = first.votes().get(index).signer();
-        Lineage lineage = verifier.roster().lineage();
-        Member holder =
-                lineage.membersIn(Math.min(key.through(), lineage.epoch())).get(member);
-        return new Case.Culprit(member, holder.name(), key.from(), !key.isCurrent());
+        return new Case.Culprit(member, verifier.roster().ownerOf(key, member), key.from(), !key.isCurrent());
     }
 
     /** How the leaves and phases conflict, whoever signed them. Null if they do not. */

@@ -8,7 +8,6 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -16,8 +15,12 @@ import org.tallystick.ledger.roster.Roster;
  * and every member's vote. It cannot show that the log has no more; for that, compare the head with other members.
  */
 public record Audit(Catalog catalog, int records, List<Ignored> ignored) {
-    /** A record without effect. */
-    public record Ignored(long height, AppId loggedBy, String objection) {}
+    /**
+     * A record without effect.
+     *
+     * @param loggedBy "member/app", under the name of the member that held the seat then
+     */
+    public record Ignored(long height, String loggedBy, String objection) {}
 
     public static Audit of(Roster roster, List<CertifiedRange> history) throws InvalidProofException {
         var catalog = new Catalog(roster);
@@ -39,7 +42,12 @@ public record Audit(Catalog catalog, int records, List<Ignored> ignored) {
                             "a record is not signed by the app that logged it");
                 }
                 records += batch.header().recordCount();
-                catalog.apply(batch, (app, objection) -> ignored.add(new Ignored(batch.height(), app, objection)));
+                catalog.apply(
+                        batch,
+                        (app, objection) -> ignored.add(new Ignored(
+                                batch.height(),
+                                roster.memberNameAt(batch.header().governanceHeight(), app.member()) + "/" + app.name(),
+                                objection)));
             }
         }
         return new Audit(catalog, records, List.copyOf(ignored));

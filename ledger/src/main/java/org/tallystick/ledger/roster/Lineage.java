@@ -45,19 +45,47 @@ public record Lineage(List<Member> founders, List<Amendment> amendments) {
         return List.copyOf(members);
     }
 
+    /** Who held the seat in that epoch. */
+    public Member holderIn(int epoch, int member) {
+        for (int i = epoch - 1; i >= 0; i--) {
+            SeatChange change = amendments.get(i).change();
+            if (change.member() == member) {
+                return change.holder();
+            }
+        }
+        return founders.get(member);
+    }
+
     /** Every authority key that the seat has had, newest first. */
     public List<VerifyingKey> authoritiesOf(int member) {
-        return authorities(member, true);
+        return authorities(member, epoch(), true);
     }
 
     /** Those of them whose credentials still count. */
     public List<VerifyingKey> issuersOf(int member) {
-        return authorities(member, false);
+        return issuersIn(epoch(), member);
     }
 
-    private List<VerifyingKey> authorities(int member, boolean takesAll) {
+    /** Those whose credentials counted in that epoch. All of them are keys of the member that then held the seat. */
+    public List<VerifyingKey> issuersIn(int epoch, int member) {
+        return authorities(member, epoch, false);
+    }
+
+    /** The epoch in which the seat got this authority key, which must be one that it has had. */
+    public int firstEpochOf(int member, VerifyingKey authority) {
+        int epoch = 0;
+        while (!holderIn(epoch, member).authority().equals(authority)) {
+            epoch++;
+        }
+        return epoch;
+    }
+
+    private List<VerifyingKey> authorities(int member, int epoch, boolean takesAll) {
         var keys = new ArrayList<>(List.of(founders.get(member).authority()));
         for (SeatChange change : changesOf(member)) {
+            if (change.epoch() > epoch) {
+                break;
+            }
             if (!takesAll && !change.keepsCredentials()) {
                 keys.clear();
             }
@@ -128,7 +156,7 @@ public record Lineage(List<Member> founders, List<Amendment> amendments) {
                 change.epoch() == epoch() + 1,
                 "it would begin epoch " + change.epoch() + ", and the next is " + (epoch() + 1));
         require(change.member() < founders.size(), "there is no such seat");
-        Member before = membersIn(epoch()).get(change.member());
+        Member before = holderIn(epoch(), change.member());
         Member after = change.holder();
         Set<VerifyingKey> used = keysWith(firstGroups);
         require(

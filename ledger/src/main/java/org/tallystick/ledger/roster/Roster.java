@@ -170,8 +170,19 @@ public final class Roster {
         return epoch() == 0 ? 0 : tenures(group, member).get(0).from();
     }
 
+    /** The seat's present holder. For anything that is in a log, use {@link #memberNameAt}. */
     public String memberName(int member) {
         return members.get(member).name();
+    }
+
+    /** Who held the seat when a batch with this governance height was logged. A successor answers for none of it. */
+    public String memberNameAt(long governanceHeight, int member) {
+        return lineage.holderIn(lineage.epochAt(governanceHeight), member).name();
+    }
+
+    /** Whose node had this key. A new member brings its own, so that is the holder in the last epoch of the key's tenure. */
+    public String ownerOf(Tenure key, int member) {
+        return lineage.holderIn(Math.min(key.through(), epoch()), member).name();
     }
 
     @Override
