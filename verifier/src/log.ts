@@ -170,6 +170,10 @@ export function readCheckpoint(reader: Reader): Checkpoint {
     const retention = reader.u64();
     must(least <= retention && retention <= 1n << 60n, "a checkpoint's retention is out of range");
   }
+  reader.u64(); // rows are removed up to this expiry
+  reader.u64(); // the time that was noted last
+  const removed = reader.bytes();
+  must(removed.length <= 32_768 && removed.at(-1) !== 0, "a checkpoint's set of rows is too long, or ends in a zero");
   return { ...here, hash: H(Domain.checkpoint, reader.since(start)) };
 }
 

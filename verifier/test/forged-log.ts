@@ -117,7 +117,13 @@ export class ForgedLog {
         dice.bytes(32),
       );
     const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
-    const checkpoint = concat(snapshot("here"), snapshot("trim point"), retention(1000n), retention(1024n));
+    const rows = (length: number) => new Uint8Array(length).fill(5);
+    const removal = concat(
+      u64(flaws.u64("expiry of removed rows", 1n)),
+      u64(flaws.u64("noted time", 2n)),
+      sized(flaws.either("removed rows", rows(1), rows(0), new Uint8Array([5, 0]), rows(32_768), rows(32_769))),
+    );
+    const checkpoint = concat(snapshot("here"), snapshot("trim point"), retention(1000n), retention(1024n), removal);
     return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };
   }
 

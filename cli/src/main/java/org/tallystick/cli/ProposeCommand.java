@@ -10,11 +10,13 @@ import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.RetirePublishers;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -176,6 +178,39 @@ final class ProposeCommand {
             @Mixin Proposing proposing) {
         long bytesPerSecond = LimitCommand.parse(Limit.APP_RATE, rate);
         proposing.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
+    }
+
+    @Command(
+            name = "retire-publishers",
+            description =
+                    "End named publisher IDs for ever, so that partitions forget them. For one of your own apps it"
+                            + " takes effect at once. Anything else takes a quorum.")
+    void retirePublishers(
+            @Parameters(index = "0", paramLabel = "APP", description = "Its name, or '*' for all of the member's apps.")
+                    String app,
+            @Parameters(index = "1", paramLabel = "FIRST", description = "The first instance to retire.") long first,
+            @Parameters(index = "2", paramLabel = "LAST", arity = "0..1", description = "Default: the first.") @Nullable
+                    Long last,
+            @Option(
+                            names = "--member",
+                            paramLabel = "NAME",
+                            description = "Whose app it is. Default: your own member's.")
+                    @Nullable
+                    String owner,
+            @Mixin Proposing proposing) {
+        proposing.propose((_, member) ->
+                List.of(new RetirePublishers(owner == null ? member : owner, app, first, last == null ? first : last)));
+    }
+
+    @Command(
+            name = "publisher-budget",
+            description = "Set how many publisher IDs each member's apps may have in each of a topic's partitions. One"
+                    + " app may use half. It costs every node memory, and takes a quorum.")
+    void publisherBudget(
+            @Parameters(index = "0", paramLabel = "TOPIC") String topic,
+            @Parameters(index = "1", paramLabel = "IDS") int budget,
+            @Mixin Proposing proposing) {
+        proposing.propose(new SetPublisherBudget(topic, budget));
     }
 
     @Command(description = "Say which of your own apps may create topics. It takes effect at once.")

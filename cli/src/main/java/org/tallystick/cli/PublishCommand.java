@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,13 +56,13 @@ final class PublishCommand implements Callable<Integer> {
     @Option(names = "--compression", paramLabel = "KIND", description = "none (the default), lz4 or zstd.")
     private Compression compression = Compression.NONE;
 
-    // Two processes with one instance would fence each other, and a profile may be in use on several machines.
     @Option(
             names = "--instance",
             paramLabel = "N",
-            description = "Publish as this instance of the app, going on from its sequence numbers and fencing any"
-                    + " other process that uses it. Default: a new one, so that runs never disturb each other.")
-    private int instance = new SecureRandom().nextInt(1 << 20, Integer.MAX_VALUE);
+            description = "Publish under this named ID of the app, going on from its sequence numbers and fencing any"
+                    + " other process that uses it. Partitions remember it until it is retired. Default: a random ID"
+                    + " that expires, so that runs never disturb each other and leave nothing behind.")
+    private @Nullable Long instance;
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
@@ -73,18 +73,18 @@ final class PublishCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (instance < 0) {
-            throw new CommandException("An instance is a number from 0 up.");
+        if (instance != null && (instance < 0 || instance >= PublisherId.INSTANCES)) {
+            throw new CommandException("An instance is a number from 0 to 2^62 - 1.");
         }
         if (receipts != null) {
             Files.createDirectories(receipts);
         }
         try (TallyClient client = profile.connect()) {
             Topic topic = Topics.find(client, topicName, partition);
-            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT
-                    .withInstance(instance)
-                    .withCompression(compression)
-                    .withDeliveryTimeout(profile.timeout()));
+            PublisherOptions ids =
+                    instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
+            Publisher publisher =
+                    client.newPublisher(ids.withCompression(compression).withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher));
             long acknowledged = awaitOutcomes(topic);

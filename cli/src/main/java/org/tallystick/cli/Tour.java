@@ -185,8 +185,7 @@ final class Tour implements AutoCloseable {
         kill(SHIPPING_LINE);
         exchange.await(CUSTOMS, "cut off", status -> status.standing() == Standing.CUT_OFF);
         exchange.await(SECOND_BANK, "cut off", status -> status.standing() == Standing.CUT_OFF);
-        Publisher impatient =
-                customs.newPublisher(PublisherOptions.DEFAULT.withInstance(1).withDeliveryTimeout(WAIT_FOR_REFUSAL));
+        Publisher impatient = customs.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(WAIT_FOR_REFUSAL));
         try {
             publish(impatient, "Release container CSQU-3054");
             expect(false, "a message was acknowledged by four members");

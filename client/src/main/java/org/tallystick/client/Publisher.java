@@ -17,6 +17,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.AppId;
 
 /** Publishes exactly once and in order within each partition. Thread-safe. */
 public final class Publisher implements AutoCloseable {
@@ -24,7 +25,7 @@ public final class Publisher implements AutoCloseable {
 
     private final TallyClient client;
     private final Driver driver;
-    private final PublisherId id;
+    private final AppId app;
     private final PublisherOptions options;
     private final SendBuffer buffer;
 
@@ -33,10 +34,10 @@ public final class Publisher implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    Publisher(TallyClient client, Driver driver, PublisherId id, PublisherOptions options) {
+    Publisher(TallyClient client, Driver driver, AppId app, PublisherOptions options) {
         this.client = client;
         this.driver = driver;
-        this.id = id;
+        this.app = app;
         this.options = options;
         this.buffer = new SendBuffer(options.bufferBytes());
         driver.submit(() -> engine = driver.engine.newPublisher(options, buffer::release));
@@ -46,8 +47,12 @@ public final class Publisher implements AutoCloseable {
         return Objects.requireNonNull(engine);
     }
 
+    /** @throws IllegalStateException if the publisher renews its IDs. Each receipt then names the one that was used */
     public PublisherId id() {
-        return id;
+        if (options.ids() instanceof PublisherOptions.FixedId fixed) {
+            return fixed.of(app);
+        }
+        throw new IllegalStateException("This publisher renews its IDs. Each receipt names the one that was used.");
     }
 
     /**
@@ -125,7 +130,7 @@ public final class Publisher implements AutoCloseable {
         return buffer.whenRoom();
     }
 
-    /** The sequence number that the log expects next from this publisher ID. It asks a quorum of members. */
+    /** The sequence number that the log expects next from this publisher ID. It asks a quorum of members, and needs a fixed ID. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
         return client.call(() -> engine().nextSequence(partition));
     }

@@ -28,7 +28,6 @@ import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.roster.Charter;
@@ -82,11 +81,7 @@ public final class TallyClient implements AutoCloseable {
 
     public Publisher newPublisher(PublisherOptions options) {
         requireOpen();
-        return new Publisher(
-                this,
-                driver,
-                new PublisherId(identity.credential().app(), options.instance(), options.expiresAtMillis()),
-                options);
+        return new Publisher(this, driver, identity.credential().app(), options);
     }
 
     /** A subscriber to {@link Subscriber#poll}. */

@@ -1,9 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
@@ -16,7 +14,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -34,7 +32,7 @@ final class Chain {
     private long rewinds;
     private ChainHead certified;
     private LogSummary summary;
-    private Sequences sequences;
+    private final Sequences sequences;
     private @Nullable Strays strays;
 
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
@@ -46,12 +44,12 @@ final class Chain {
             Retention retention,
             ChainHead certified,
             LogSummary summary,
-            Map<PublisherId, SequenceState> sequences,
+            Sequences sequences,
             List<Batch> held) {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
-        this.sequences = new Sequences(context, certified.partition(), sequences);
+        this.sequences = sequences;
         this.certified = certified;
         onHeadMoved();
         held.forEach(this::hold);
@@ -60,7 +58,13 @@ final class Chain {
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
     void setRetention(Retention latest) {
         retention = latest;
-        checkpointDueAtMillis = summary.checkpointDueAtMillis(latest);
+        updateCheckpointDue();
+    }
+
+    private void updateCheckpointDue() {
+        checkpointDueAtMillis = Math.min(
+                summary.checkpointDueAtMillis(retention),
+                summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
     }
 
     Retention retention() {
@@ -132,10 +136,6 @@ final class Chain {
         return sequences.certified(publisher);
     }
 
-    boolean isFullFor(SliceHeader slice) {
-        return sequences.isFullFor(slice);
-    }
-
     long checkpointDueAtMillis() {
         return checkpointDueAtMillis;
     }
@@ -158,16 +158,19 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once. */
+    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once, as is one that removes rows. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, Retention inForce, long epochBeganAt) {
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long epochBeganAt) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
-        return atTip.checkpointedUnder() >= epochBeganAt && timeMillis < atTip.checkpointDueAtMillis(inForce)
-                ? null
-                : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
+        RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
+        boolean isDue = atTip.checkpointedUnder() < epochBeganAt
+                || timeMillis >= atTip.checkpointDueAtMillis(inForce)
+                || !removal.rows().isEmpty()
+                || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
+        return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
     }
 
     /** Holds a batch that no leader is charged for. Returns false if it was held already. */
@@ -250,7 +253,7 @@ final class Chain {
             context.custody.charge(onTheWordOf, next);
         }
         backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo()));
-        sequences.back(next.slices());
+        sequences.back(next);
         backedBytes += next.sizeBytes();
         return stray == null;
     }
@@ -259,7 +262,10 @@ final class Chain {
     void backOnly(List<Batch> path) {
         for (Link link : backed) {
             strays().add(link.batch(), link.chargedTo());
-            sequences.giveUp(link.batch().slices());
+        }
+        if (!backed.isEmpty()) {
+            sequences.giveUpBacked();
+            updateCheckpointDue();
         }
         rewinds++;
         backed.clear();
@@ -272,9 +278,7 @@ final class Chain {
         backOnly(List.of());
         certified = start.snapshot().head();
         summary = LogSummary.at(start);
-        var states = new HashMap<PublisherId, SequenceState>();
-        start.sequences().forEach(entry -> states.put(entry.publisher(), SequenceState.of(entry)));
-        sequences = new Sequences(context, certified.partition(), states);
+        sequences.reset(start.sequences());
         onHeadMoved();
     }
 
@@ -288,7 +292,7 @@ final class Chain {
             Link link = backed.removeFirst();
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
-            sequences.certify(batch.slices());
+            sequences.certify(batch);
             summary.add(batch);
             certified = batch.head();
         }
@@ -297,7 +301,7 @@ final class Chain {
 
     private void onHeadMoved() {
         certifiedHeight = certified.height();
-        checkpointDueAtMillis = summary.checkpointDueAtMillis(retention);
+        updateCheckpointDue();
         if (strays != null) {
             strays.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
             strays = strays.isEmpty() ? null : strays;

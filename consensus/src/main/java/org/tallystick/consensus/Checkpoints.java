@@ -6,7 +6,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 
-/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to cover or trim has none, but for
+/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to cover, trim or remove has none, but for
  * one after each change of the group's keys: its seal. */
 final class Checkpoints {
 
@@ -37,7 +37,9 @@ final class Checkpoints {
 
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return (context.wallMillis >= chain.checkpointDueAtMillis() || isSealDue(context, partition, governanceHeight))
+        return (context.wallMillis >= chain.checkpointDueAtMillis()
+                        || isSealDue(context, partition, governanceHeight)
+                        || chain.sequences().hasEndedRows(governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
@@ -52,7 +54,8 @@ final class Checkpoints {
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
                 && Objects.requireNonNull(batch.checkpoint())
-                        .equals(partition.chain.checkpointAt(time, retention, context.epochs.beginningAt(height)));
+                        .equals(partition.chain.checkpointAt(
+                                time, height, retention, context.epochs.beginningAt(height)));
     }
 
     void tick() {
@@ -60,7 +63,9 @@ final class Checkpoints {
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
-            if ((context.wallMillis < partition.chain.checkpointDueAtMillis() && !awaitsSeal(partition))
+            if ((context.wallMillis < partition.chain.checkpointDueAtMillis()
+                            && !awaitsSeal(partition)
+                            && !partition.chain.sequences().hasEndedRows(partitions.governanceHeightToPropose()))
                     || peers.standing() != Standing.CURRENT
                     || catchUp.isBehind(partition)) {
                 partition.timers.checkpointDueSince = Context.NEVER;

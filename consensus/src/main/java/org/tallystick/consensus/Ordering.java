@@ -241,7 +241,7 @@ final class Ordering {
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
                 && partitions.rights.allowsAll(partition, slot.batch)
                 && partitions.rates.admitsAll(slot.batch)
-                && partition.chain.sequences().areNext(slot.batch.slices());
+                && partition.chain.sequences().areNext(slot.batch);
     }
 
     /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */

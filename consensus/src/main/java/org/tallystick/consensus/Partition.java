@@ -91,8 +91,8 @@ final class Partition {
     private long inheritedHeight;
     private @Nullable Ballots ballots;
 
-    Partition(Context context, long createdAt, @Nullable TopicHistory topic, RecoveredPartition stored) {
-        this.topic = topic;
+    Partition(Context context, long createdAt, Catalog catalog, RecoveredPartition stored) {
+        this.topic = catalog.historyOf(stored.partition()).orElse(null);
         this.checksSignatures = topic != null && topic.latest().checksSignatures();
         this.isRestricted = topic != null && topic.hasRestrictedPublishers();
         this.context = context;
@@ -104,7 +104,7 @@ final class Partition {
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
                 Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
-                stored.sequences(),
+                new Sequences(catalog, topic, stored.sequences().entries()),
                 stored.held());
         view = stored.view();
         askedView = stored.askedView();

@@ -13,6 +13,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.roster.Roster;
 
 /** The partitions that this node hosts, as the governance log has created them. */
@@ -132,10 +133,10 @@ final class Partitions {
     }
 
     private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
-        var blank = new RecoveredPartition(id, 0, 0, null, Map.of(), List.of(), null, null, null, null);
+        var blank =
+                new RecoveredPartition(id, 0, 0, null, new SequenceTable(List.of()), List.of(), null, null, null, null);
 
-        var partition =
-                new Partition(context, createdAt, catalog.historyOf(id).orElse(null), stored.getOrDefault(id, blank));
+        var partition = new Partition(context, createdAt, catalog, stored.getOrDefault(id, blank));
         byId.put(id, partition);
         all.add(partition);
         return partition;

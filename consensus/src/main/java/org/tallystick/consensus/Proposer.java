@@ -146,6 +146,7 @@ final class Proposer {
         Checkpoint checkpoint = Checkpoints.mayPropose(context, partition, governanceHeight)
                 ? partition.chain.checkpointAt(
                         context.wallMillis,
+                        governanceHeight,
                         partition.retentionAt(governanceHeight),
                         context.epochs.beginningAt(governanceHeight))
                 : null;
@@ -187,15 +188,16 @@ final class Proposer {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
         Sequences sequences = partition.chain.sequences();
-        Sequences.Trial quotas = sequences.trial();
         long governanceHeight = governanceHeightFor(partition);
+        Sequences.Trial trial = sequences.trial(
+                Math.max(context.wallMillis, partition.chain.tip().timeMillis()), governanceHeight);
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = sequences.atTip(entry.getKey());
             Backlog.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
                 if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
-                        || !quotas.admit(next.header())) {
+                        || !trial.admit(next.header())) {
                     break;
                 }
                 bytes += next.submission().sizeBytes();

@@ -53,6 +53,8 @@ final class Requests {
             if (isLocal(request)) {
                 context.effects.passed(header);
             }
+        } else if (!header.publisher().isValidAt(context.wallMillis)) {
+            refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
             refuse(request, Refusal.DISK_FULL);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
@@ -279,7 +281,22 @@ final class Requests {
     boolean isNext(Partition partition, Backlog.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && !partition.chain.isFullFor(request.header());
+                && isValidForEveryLeader(publisher)
+                && !isFull(partition, request);
+    }
+
+    /**
+     * An honest leader's clock may differ from this one, and a liar may have moved the chain's time ahead of that. Without this
+     * margin an app could have honest leaders blamed, by sending slices that expire between two clocks.
+     */
+    private boolean isValidForEveryLeader(PublisherId publisher) {
+        long marginMillis = 2 * context.tuning.clockToleranceMillis();
+        return publisher.isValidAt(context.wallMillis - marginMillis)
+                && publisher.isValidAt(context.wallMillis + marginMillis);
+    }
+
+    private boolean isFull(Partition partition, Backlog.Request request) {
+        return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
     }
 
     void sendToNewLeader(Partition partition) {
@@ -327,7 +344,13 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             release(request);
-            refuse(request, partition.chain.isFullFor(request.header()) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
+            if (isFull(partition, request)) {
+                refuse(request, Refusal.OVER_QUOTA);
+            } else {
+                refuse(
+                        request,
+                        isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY);
+            }
         }
     }
 

@@ -66,7 +66,7 @@ final class Rights {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
-        return catalog.revocations().heightOf(member, app) > height
+        return catalog.publisherRules().endedAt(slice.header().publisher().rowKey()) > height
                 && (!partition.isRestricted
                         || partition.topic == null
                         || partition.topic.at(height).access().publishers().includes(member, app.name()));

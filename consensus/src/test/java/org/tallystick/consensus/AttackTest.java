@@ -86,14 +86,13 @@ class AttackTest {
         group.createPartitions(MEMBERS);
         int partition = 2;
 
-        for (int from = 0; from < Limits.MAX_PUBLISHERS_PER_PARTITION; from += 1_000) {
+        for (int from = 0; from < 40_000; from += 1_000) {
             liar.deliver(
                     partition,
                     new Relay(group.firstSlices(LIAR, partition, IntStream.range(from, from + 1_000), new byte[1])));
             group.runFor(SECOND / 10);
         }
-        victim.submit(
-                group.firstSlices(LIAR, partition, IntStream.of(Limits.MAX_PUBLISHERS_PER_PARTITION), new byte[1]));
+        victim.submit(group.firstSlices(LIAR, partition, IntStream.of(40_000), new byte[1]));
         group.runFor(3 * SECOND);
 
         assertThat(victim.refusals).containsExactly(Refusal.OVER_QUOTA);

@@ -1,6 +1,5 @@
 package org.tallystick.fuzz;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,14 +10,13 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.simulator.invariant.SequenceModel;
 
 /** Any bytes as a proof about trimming. What the verifier accepts must be a true checkpoint, and true at its trim point. */
 final class CheckpointSubject implements Subject {
@@ -83,14 +81,7 @@ final class CheckpointSubject implements Subject {
         Subject.require(
                 proof.checkpoint().equals(log.get((int) header.height() - 1).checkpoint()),
                 "an altered checkpoint passed");
-        var entries = new HashMap<PublisherId, SequenceEntry>();
-        log.stream()
-                .limit(proof.checkpoint().start().height())
-                .flatMap(batch -> batch.slices().stream())
-                .map(Slice::header)
-                .forEach(slice -> entries.put(
-                        slice.publisher(),
-                        new SequenceEntry(slice.publisher(), slice.session(), slice.nextSequence())));
-        return Set.copyOf(entries.values());
+        return Set.copyOf(SequenceModel.after(
+                log.subList(0, (int) proof.checkpoint().start().height())));
     }
 }

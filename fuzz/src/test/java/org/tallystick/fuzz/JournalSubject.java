@@ -13,9 +13,9 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.storage.StorageException;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 import org.tallystick.storage.journal.Stamp;
@@ -49,7 +49,7 @@ final class JournalSubject implements Subject {
         }
         for (List<JournalRecord> records : MemoryFolder.appends().subList(0, 3)) {
             var body = new ByteWriter();
-            var codec = new RecordCodec(new PublisherNumbers());
+            var codec = new RecordCodec(new AppNumbers());
             records.forEach(record -> codec.write(body, record));
             seeds.add(Subject.choosing(FRAME_BODY, body.toArray()));
         }

@@ -83,7 +83,7 @@ final class MemoryFolder implements Disk, KeyValueStore {
                 try {
                     store.read(id, i, 2000).ifPresent(range -> batches.addAll(range.batches()));
                     store.heightOfOffset(id, i);
-                    for (PublisherId publisher : partition.sequences().keySet()) {
+                    for (PublisherId publisher : publishersOf(batches)) {
                         store.heightOfSequence(id, publisher, i);
                         store.heightOfLatest(id, publisher);
                     }
@@ -93,6 +93,14 @@ final class MemoryFolder implements Disk, KeyValueStore {
             }
         }
         return batches;
+    }
+
+    private static List<PublisherId> publishersOf(List<Batch> batches) {
+        return batches.stream()
+                .flatMap(batch -> batch.slices().stream())
+                .map(slice -> slice.header().publisher())
+                .distinct()
+                .toList();
     }
 
     Store open() {

@@ -13,12 +13,13 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
@@ -148,11 +149,26 @@ final class LogReader {
     private Optional<ToClient.Expired> expired(int partition, PublisherId publisher) {
         return history.logStart(partition)
                 .flatMap(start -> start.sequences().stream()
-                        .filter(entry -> entry.publisher().equals(publisher))
+                        .filter(entry -> entry.isOf(publisher))
                         .findFirst()
                         .map(entry -> new SequenceProof(
-                                entry, new SequenceTree(start.sequences()).prove(entry), start.trim()))
+                                entry, new SequenceTable(start.sequences()).prove(entry.key()), start.trim()))
                         .map(ToClient.Expired::new));
+    }
+
+    /** By the first checkpoint after the ID's expiry that is still kept. Null if there is none, or if the row had gone by then. */
+    @Nullable
+    FinalSequenceProof finalSequence(int partition, PublisherId publisher) {
+        Optional<Long> height = publisher.isNamed()
+                ? Optional.empty()
+                : history.heightOfCheckpoint(partition, publisher.expiresAtMillis());
+        return height.flatMap(found -> history.read(partition, found - 1, 1))
+                .map(range -> CertifiedCheckpoint.of(anchors.addTo(range), 0))
+                .filter(proof ->
+                        !publisher.isExpiredAt(proof.checkpoint().removal().removedUpToMillis()))
+                .flatMap(proof -> history.sequencesBefore(partition, height.orElseThrow())
+                        .map(table -> new FinalSequenceProof(table.prove(publisher.rowKey()), proof)))
+                .orElse(null);
     }
 
     /** Empty if the batch has just been trimmed. */

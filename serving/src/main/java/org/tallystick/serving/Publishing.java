@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,7 +69,7 @@ final class Publishing {
             return Refusal.UNAVAILABLE;
         }
         if (!publishers.contains(publisher)) {
-            if (publishers.size() == MAX_PUBLISHERS) {
+            if (publishers.size() == MAX_PUBLISHERS && !forgetOldestId()) {
                 return Refusal.BUSY;
             }
             publishers.add(publisher);
@@ -80,6 +82,20 @@ final class Publishing {
         }
         forgeries++;
         return verdict == Verdict.Declined.UNCHECKED ? Refusal.BUSY : Refusal.NOT_AUTHENTIC;
+    }
+
+    /**
+     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. If the ID is still in use,
+     * its next slice or resend brings it back. Returns false if all IDs are named.
+     */
+    private boolean forgetOldestId() {
+        PublisherId oldest = Collections.min(
+                publishers, Comparator.comparingLong(id -> id.rowKey().expiresAtMillis()));
+        if (!oldest.isNamed()) {
+            publishers.remove(oldest);
+            shard.acknowledgements.remove(oldest, session);
+        }
+        return !oldest.isNamed();
     }
 
     /**
@@ -110,6 +126,13 @@ final class Publishing {
                     slice.partition(),
                     (log, _) -> log.latestOf(slice.partition(), slice.publisher()),
                     latest -> latest.ifPresent(session::send),
+                    _ -> {});
+        } else if (reason == Refusal.ID_EXPIRED) {
+            // It may have been logged in time. With its row gone, only the stored log still knows.
+            session.reads.lookUp(
+                    slice.partition(),
+                    (log, _) -> log.whatPassed(slice),
+                    found -> found.forEach(session::send),
                     _ -> {});
         }
     }

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -30,14 +31,28 @@ final class Queries {
     void answer(ToNode.SequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        // An app that may only publish still needs to know how far it has come.
-        boolean isOwn = query.publisher().app().equals(session.app) && !session.isRevoked();
-        answerFromLog(id, partition, isOwn, (log, _) -> switch (log.latestOf(partition, query.publisher())
-                .orElse(null)) {
-            case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
-            case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
-            case null, default -> new ToClient.Latest(id, partition, null, null);
-        });
+        answerFromLog(
+                id, partition, isOwn(query.publisher()), (log, _) -> switch (log.latestOf(partition, query.publisher())
+                        .orElse(null)) {
+                    case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
+                    case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
+                    case null, default -> new ToClient.Latest(id, partition, null, null);
+                });
+    }
+
+    void answer(ToNode.FinalSequenceQuery query) {
+        long id = query.id();
+        int partition = query.partition();
+        answerFromLog(
+                id,
+                partition,
+                isOwn(query.publisher()),
+                (log, _) -> new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher())));
+    }
+
+    /** An app that may only publish still needs to know how far it has come. */
+    private boolean isOwn(PublisherId publisher) {
+        return publisher.app().equals(session.app) && !session.isRevoked();
     }
 
     void answer(ToNode.Locate query) {

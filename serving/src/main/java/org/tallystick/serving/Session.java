@@ -56,6 +56,7 @@ public final class Session {
             case ToNode.Unsubscribe unsubscribe -> unsubscribe.partitions().forEach(subscriptions::unsubscribe);
             case ToNode.Credit credit -> subscriptions.addCredit(credit.bytes());
             case ToNode.SequenceQuery query -> queries.answer(query);
+            case ToNode.FinalSequenceQuery query -> queries.answer(query);
             case ToNode.Locate query -> queries.answer(query);
             case ToNode.LocateTime query -> queries.answer(query);
             case ToNode.CheckpointQuery query -> queries.answer(query);

@@ -19,6 +19,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -131,6 +132,21 @@ final class FakeHistory implements History {
                 ? Optional.empty()
                 : Optional.of(
                         InclusionProof.of(height - 1, size, (level, i) -> level == 0 ? hashes.get((int) i) : null));
+    }
+
+    @Override
+    public Optional<Long> heightOfCheckpoint(int partition, long timeMillis) {
+        return kept(partition)
+                .filter(batch -> batch.checkpoint() != null && batch.header().timeMillis() >= timeMillis)
+                .map(Batch::height)
+                .findFirst();
+    }
+
+    @Override
+    public Optional<SequenceTable> sequencesBefore(int partition, long height) {
+        return Optional.of(new SequenceTable(
+                        sequencesOf(all(partition).limit(height - 1).toList())))
+                .filter(_ -> height > startHeight(partition));
     }
 
     static List<SequenceEntry> sequencesOf(List<Batch> batches) {

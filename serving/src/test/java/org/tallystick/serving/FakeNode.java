@@ -41,7 +41,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -137,7 +137,7 @@ final class FakeNode implements ServingHost, ShardThread {
     void restart() {
         List<RecoveredPartition> partitions = heads.values().stream()
                 .map(head -> new RecoveredPartition(
-                        head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null, null))
+                        head.partition(), 0, 0, head, new SequenceTable(List.of()), List.of(), null, null, null, null))
                 .toList();
         var recovered = new RecoveredState(0, false, List.of(), governance, partitions);
         serving = new Serving(seat, recovered, inspector, history, this, List.of(this));
@@ -247,7 +247,7 @@ final class FakeNode implements ServingHost, ShardThread {
         if (before.isEmpty()) {
             return Snapshot.empty(ChainHead.genesis(seat.roster().exchange(), partition));
         }
-        var sequences = new SequenceTree(FakeHistory.sequencesOf(before));
+        var sequences = new SequenceTable(FakeHistory.sequencesOf(before));
         Digest historyRoot = MerkleTree.rootOf(before.stream().map(Batch::hash).toList());
         return new Snapshot(before.getLast().head(), 0, historyRoot, sequences.size(), sequences.root());
     }

@@ -182,8 +182,8 @@ class TrimmingTest {
 
         SequenceProof proof = client.received(ToClient.Expired.class).getFirst().proof();
         assertThat(proof.entry()).isEqualTo(new SequenceEntry(node.customs.publisher(), 0, 2));
-        assertThat(proof.path().rootFrom(MerkleTree.leafHash(proof.entry())))
-                .isEqualTo(proof.trim().checkpoint().start().sequencesRoot());
+        assertThat(proof.rows().areAllOf(node.customs.publisher().app().member(), proof.trim().checkpoint().start())).isTrue();
+        assertThat(proof.rows().entries()).contains(proof.entry());
         assertThat(client.received(ToClient.Latest.class))
                 .extracting(latest -> Objects.requireNonNull(latest.expired()).entry())
                 .containsExactly(proof.entry());

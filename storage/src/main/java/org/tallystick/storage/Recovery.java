@@ -55,7 +55,7 @@ final class Recovery {
         var stateFiles = new StateFiles(disk, spares);
         StateImage saved = stateFiles.loadNewest(notes);
         var memory = new Memory(disk, roster, options.historyBlockBytes(), saved);
-        var journal = new JournalScanner(disk, stamp, memory.publisherNumbers());
+        var journal = new JournalScanner(disk, stamp, memory.appNumbers());
         FrameHeader last = saved.lastFrame();
         long unsavedBytes = 0;
         var replay = new Replay(journal, last, helpers);
@@ -73,9 +73,9 @@ final class Recovery {
         }
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
-        var writer = new JournalWriter(disk, spares, stamp, options, memory.publisherNumbers(), last);
+        var writer = new JournalWriter(disk, spares, stamp, options, memory.appNumbers(), last);
         Archive archive = Archive.open(
-                disk, memory.publisherNumbers(), spares, index, options.historyFileBytes(), options.keeping(), notes);
+                disk, memory.appNumbers(), spares, index, options.historyFileBytes(), options.keeping(), notes);
         if (repair.isLossMarked()) {
             memory.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.

@@ -21,6 +21,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
@@ -255,6 +256,16 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
         return searches.heightOfSequence(partition, publisher, sequence);
+    }
+
+    @Override
+    public Optional<Long> heightOfCheckpoint(int partition, long timeMillis) {
+        return searches.heightOfCheckpoint(partition, timeMillis);
+    }
+
+    @Override
+    public Optional<SequenceTable> sequencesBefore(int partition, long height) {
+        return proofs.sequencesBefore(partition, height);
     }
 
     @Override

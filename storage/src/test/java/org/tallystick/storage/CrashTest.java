@@ -35,7 +35,15 @@ class CrashTest {
 
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void crashesDuringRecoveryAndLostIndexesChangeNothing(@ForAll long seed) {
-        List<List<JournalRecord>> script = Script.of(seed, 50);
+        crashAgainAndAgain(seed, Script.of(seed, 50));
+    }
+
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    void removedRowsStayRemovedAndTheirSlicesCanStillBeFound(@ForAll long seed) {
+        crashAgainAndAgain(seed, Script.withExpiringIds(seed, 50));
+    }
+
+    private static void crashAgainAndAgain(long seed, List<List<JournalRecord>> script) {
         var machine = eitherKind(seed);
         int synced = 0;
         while (synced < script.size()) {

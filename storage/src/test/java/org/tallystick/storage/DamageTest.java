@@ -20,9 +20,9 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 import org.tallystick.storage.journal.Stamp;
@@ -136,8 +136,7 @@ class DamageTest {
         other.disk.read(Segments.name(0), 0, imitation);
         // The message is placed so that each of the other journal's frames lies at exactly its own position.
         var empty = new ByteWriter();
-        new RecordCodec(new PublisherNumbers())
-                .write(empty, new JournalRecord.Held(new Traffic().batch(1, 0, new byte[0])));
+        new RecordCodec(new AppNumbers()).write(empty, new JournalRecord.Held(new Traffic().batch(1, 0, new byte[0])));
         int valueStart = FrameHeader.BYTES + empty.size() - Checksums.BYTES;
         Batch batch = traffic.batch(1, 0, Arrays.copyOfRange(imitation.array(), valueStart, 8192));
         machine.run(List.of(List.of(new JournalRecord.Held(batch))));

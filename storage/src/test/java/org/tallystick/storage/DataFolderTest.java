@@ -21,9 +21,9 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The store on real files and RocksDB. */
 class DataFolderTest {
@@ -113,7 +113,7 @@ class DataFolderTest {
             byte[] file = Files.readAllBytes(folder.resolve(place.file()));
             byte[] record = Arrays.copyOfRange(
                     file, (int) place.position(), (int) place.position() + place.length() + Checksums.BYTES);
-            var numbers = new PublisherNumbers();
+            var numbers = new AppNumbers();
             numbers.assign(Samples.publisher(0));
             assertThat(PackedBatch.lengthOf(record, numbers)).isEqualTo(place.length());
             assertThat(PackedBatch.unpack(record, record.length, numbers))

@@ -19,6 +19,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
@@ -138,7 +139,7 @@ final class Model {
                             expected.view,
                             expected.askedView,
                             height == 0 ? null : expected.log.head(),
-                            expected.log.sequencesAt(height),
+                            new SequenceTable(expected.log.entriesAt(height)),
                             actual.held(),
                             expected.prepared,
                             expected.committed,

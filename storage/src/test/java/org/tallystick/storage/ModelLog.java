@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
@@ -18,10 +20,13 @@ import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -74,16 +79,23 @@ final class ModelLog {
         return summary;
     }
 
-    Map<PublisherId, SequenceState> sequencesAt(long height) {
-        var states = new LinkedHashMap<PublisherId, SequenceState>();
+    /** In the order of the keys' bytes. */
+    Map<RowKey, SequenceState> sequencesAt(long height) {
+        var states = new TreeMap<RowKey, SequenceState>(Comparator.comparing(RowKey::encode, Arrays::compareUnsigned));
         if (base != null) {
             base.sequences()
-                    .forEach(entry ->
-                            states.put(entry.publisher(), new SequenceState(entry.session(), entry.nextSequence())));
+                    .forEach(
+                            entry -> states.put(entry.key(), new SequenceState(entry.session(), entry.nextSequence())));
         }
-        upTo(height)
-                .forEach(batch -> batch.slices()
-                        .forEach(slice -> states.put(slice.header().publisher(), SequenceState.after(slice.header()))));
+        for (Batch batch : upTo(height)) {
+            batch.slices()
+                    .forEach(slice ->
+                            states.put(slice.header().publisher().rowKey(), SequenceState.after(slice.header())));
+            if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+                List<RowKey> keys = List.copyOf(states.keySet());
+                checkpoint.removal().rows().stream().forEach(place -> states.remove(keys.get(place)));
+            }
+        }
         return states;
     }
 
@@ -94,15 +106,17 @@ final class ModelLog {
                 .toList();
     }
 
+    /** It removes the rows that have expired. */
     Batch checkpointAt(long timeMillis) {
         long time = Math.max(timeMillis, head().timeMillis());
-        return Batch.checkpointAfter(
-                head(),
-                0,
-                0,
-                time,
-                0,
-                summaryAt(height()).checkpointAt(time, head(), new SequenceTree(entriesAt(height())), retention));
+        List<SequenceEntry> entries = entriesAt(height());
+        var expired = new BitSet();
+        for (int place = 0; place < entries.size(); place++) {
+            expired.set(place, entries.get(place).key().expiresAtMillis() <= time);
+        }
+        Checkpoint checkpoint = summaryAt(height())
+                .checkpointAt(time, head(), new SequenceTable(entries), retention, RowRemoval.NONE.with(expired));
+        return Batch.checkpointAfter(head(), 0, 0, time, 0, checkpoint);
     }
 
     private List<Batch> upTo(long height) {
@@ -136,6 +150,16 @@ final class ModelLog {
                             .filter(other -> other.header().timeMillis() >= time)
                             .map(Batch::height)
                             .findFirst());
+            assertThat(history.heightOfCheckpoint(partition, time))
+                    .isEqualTo(kept.stream()
+                            .filter(other ->
+                                    other.checkpoint() != null && other.header().timeMillis() >= time)
+                            .map(Batch::height)
+                            .findFirst());
+            if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+                assertThat(history.sequencesBefore(partition, batch.height()).map(SequenceTable::root))
+                        .contains(checkpoint.here().sequencesRoot());
+            }
         }
         for (int i = 0; i < Math.min(kept.size(), 8); i++) {
             Batch batch = kept.get(random.nextInt(kept.size()));
@@ -184,7 +208,7 @@ final class ModelLog {
                 latest.put(header.publisher(), batch.height());
             }
         }
-        Map<PublisherId, SequenceState> sequences = sequencesAt(height());
+        Map<RowKey, SequenceState> sequences = sequencesAt(height());
         for (int number = 0; number <= Script.PUBLISHERS; number++) {
             PublisherId publisher = Samples.publisher(number);
             assertThat(history.heightOfLatest(partition, publisher))
@@ -192,7 +216,9 @@ final class ModelLog {
             assertThat(history.heightOfSequence(
                             partition,
                             publisher,
-                            sequences.getOrDefault(publisher, SequenceState.NEW).nextSequence()))
+                            sequences
+                                    .getOrDefault(publisher.rowKey(), SequenceState.NEW)
+                                    .nextSequence()))
                     .isEmpty();
         }
     }
@@ -212,7 +238,7 @@ final class ModelLog {
         found.ifPresent(logStart -> {
             assertThat(logStart.snapshot()).isEqualTo(start);
             assertThat(logStart.history().root()).isEqualTo(start.historyRoot());
-            assertThat(new SequenceTree(logStart.sequences()).root()).isEqualTo(start.sequencesRoot());
+            assertThat(new SequenceTable(logStart.sequences()).root()).isEqualTo(start.sequencesRoot());
         });
     }
 }

@@ -12,8 +12,10 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 
 class PackingTest {
@@ -71,16 +73,36 @@ class PackingTest {
                 .isEqualTo(ByteBuffer.wrap(batch.encode()));
     }
 
-    private static byte[] pack(List<JournalRecord> records, PublisherNumbers publishers) {
+    @Test
+    void neitherNewIdsNorInventedAppsMakeTheNumbersGrowWithoutEnd() {
+        var numbers = new AppNumbers();
+        IntStream.range(0, 1000).forEach(id -> numbers.assign(Samples.publisher(id)));
+        assertThat(numbers.all()).hasSize(1);
+
+        IntStream.range(0, 10_000).forEach(app -> numbers.assign(idOfApp(3, app)));
+        numbers.assign(idOfApp(2, 0));
+
+        assertThat(numbers.all()).hasSize(1 + 4096 + 1);
+        assertThat(numbers.find(idOfApp(3, 9_999))).isEqualTo(AppNumbers.UNKNOWN);
+        assertThat(numbers.find(idOfApp(2, 0))).isEqualTo(4097);
+    }
+
+    private static byte[] pack(List<JournalRecord> records, AppNumbers apps) {
         var out = new ByteWriter();
-        var codec = new RecordCodec(publishers);
+        var codec = new RecordCodec(apps);
         records.forEach(record -> codec.write(out, record));
         return out.toArray();
     }
 
-    private static PublisherNumbers numbering(int... publishers) {
-        var numbers = new PublisherNumbers();
-        IntStream.of(publishers).forEach(publisher -> numbers.assign(Samples.publisher(publisher)));
+    /** App 1 is the one that the traffic is from. */
+    private static AppNumbers numbering(int... apps) {
+        var numbers = new AppNumbers();
+        IntStream.of(apps).forEach(app -> numbers.assign(app == 1 ? Samples.publisher(1) : idOfApp(0, app)));
         return numbers;
+    }
+
+    private static PublisherId idOfApp(int member, int app) {
+        return new PublisherId(
+                new AppId(member, "app-" + app, Samples.publisher(1).app().keys()), 1);
     }
 }

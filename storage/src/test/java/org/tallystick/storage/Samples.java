@@ -42,6 +42,9 @@ final class Samples {
     static final List<Retention> RETENTIONS =
             List.of(new Retention(1000, Retention.UNLIMITED), new Retention(Retention.UNLIMITED, 3000));
 
+    /** A publisher from this number on has an ID that expires: at second 1, and one later for each further multiple. */
+    static final int FIRST_EXPIRING = 100_000;
+
     private static final PublicKeys APP_KEYS = keys(new Random(1));
 
     /** One object for each, as decoding gives. */
@@ -68,7 +71,8 @@ final class Samples {
     }
 
     static PublisherId publisher(int number) {
-        return PUBLISHERS.computeIfAbsent(number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number));
+        return PUBLISHERS.computeIfAbsent(
+                number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number, number / FIRST_EXPIRING * 1000L));
     }
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {

@@ -14,7 +14,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -30,15 +30,25 @@ final class Script {
 
     private final Random random;
     private final Model model = new Model();
+    private final boolean idsExpire;
     private long clockMillis;
 
-    private Script(long seed) {
+    private Script(long seed, boolean idsExpire) {
+        this.idsExpire = idsExpire;
         random = new Random(seed);
     }
 
     /** Append number n, counting from 1, sets the counter to n. So a recovered counter says how many survived. */
     static List<List<JournalRecord>> of(long seed, int appends) {
-        var script = new Script(seed);
+        return of(new Script(seed, false), appends);
+    }
+
+    /** All publishers but one renew their IDs each second, and checkpoints remove the expired ones' rows. */
+    static List<List<JournalRecord>> withExpiringIds(long seed, int appends) {
+        return of(new Script(seed, true), appends);
+    }
+
+    private static List<List<JournalRecord>> of(Script script, int appends) {
         return IntStream.rangeClosed(1, appends).mapToObj(script::append).toList();
     }
 
@@ -133,11 +143,15 @@ final class Script {
         if (log.partition != Catalog.GOVERNANCE_PARTITION && log.height() > 0 && random.nextInt(3) == 0) {
             return log.checkpointAt(clockMillis);
         }
-        Map<PublisherId, SequenceState> sequences = log.sequencesAt(log.height());
+        Map<RowKey, SequenceState> sequences = log.sequencesAt(log.height());
         var slices = new ArrayList<Slice>();
         for (int i = random.nextInt(3); i >= 0; i--) {
             int publisher = random.nextInt(PUBLISHERS);
-            SequenceState at = sequences.getOrDefault(Samples.publisher(publisher), SequenceState.NEW);
+            if (idsExpire && publisher > 0) {
+                publisher += Samples.FIRST_EXPIRING * (int) (clockMillis / 1000 + 2);
+            }
+            SequenceState at =
+                    sequences.getOrDefault(Samples.publisher(publisher).rowKey(), SequenceState.NEW);
             List<byte[]> values = IntStream.rangeClosed(0, random.nextInt(3))
                     .mapToObj(_ -> Samples.bytes(random.nextInt(150), random))
                     .toList();
@@ -148,7 +162,7 @@ final class Script {
                     values,
                     random));
             sequences.put(
-                    Samples.publisher(publisher),
+                    Samples.publisher(publisher).rowKey(),
                     SequenceState.after(slices.getLast().header()));
         }
         return Batch.after(log.head(), 0, 0, clockMillis, 0, slices);

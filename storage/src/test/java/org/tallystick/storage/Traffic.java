@@ -16,8 +16,9 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 
@@ -82,7 +83,7 @@ final class Traffic {
         if (log == null || clockMillis < log.summary.checkpointDueAtMillis(retention)) {
             return Optional.empty();
         }
-        var sequences = new SequenceTree(log.nextSequences.entrySet().stream()
+        var sequences = new SequenceTable(log.nextSequences.entrySet().stream()
                 .map(row -> new SequenceEntry(Samples.publisher(row.getKey()), 0, row.getValue()))
                 .toList());
         return Optional.of(add(
@@ -93,7 +94,7 @@ final class Traffic {
                         0,
                         clockMillis,
                         0,
-                        log.summary.checkpointAt(clockMillis, log.head, sequences, retention))));
+                        log.summary.checkpointAt(clockMillis, log.head, sequences, retention, RowRemoval.NONE))));
     }
 
     private Batch add(Log log, Batch batch) {

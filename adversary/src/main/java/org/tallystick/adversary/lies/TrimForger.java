@@ -15,7 +15,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -62,12 +62,12 @@ final class TrimForger {
         Snapshot state = snapshot(head, List.of(entry));
         return new SequenceProof(
                 entry,
-                new SequenceTree(List.of(entry)).prove(entry),
+                new SequenceTable(List.of(entry)).prove(entry.key()),
                 certify(new Checkpoint(state, state, Retention.DEFAULT), null));
     }
 
     SequenceProof forge(SequenceProof truth) {
-        return new SequenceProof(shifted(truth.entry(), 1), truth.path(), truth.trim());
+        return new SequenceProof(shifted(truth.entry(), 1), truth.rows(), truth.trim());
     }
 
     /** Asks a peer to jump to just before a true batch, and to forget every publisher, so that they can be replayed. */
@@ -90,7 +90,7 @@ final class TrimForger {
     }
 
     private static SequenceEntry shifted(SequenceEntry entry, int by) {
-        return new SequenceEntry(entry.publisher(), entry.session(), entry.nextSequence() + by);
+        return new SequenceEntry(entry.key(), entry.session(), entry.nextSequence() + by);
     }
 
     private CertifiedCheckpoint certify(Checkpoint checkpoint, @Nullable QuorumProof model) {
@@ -108,7 +108,7 @@ final class TrimForger {
     }
 
     private static Snapshot snapshot(ChainHead head, List<SequenceEntry> entries) {
-        var sequences = new SequenceTree(entries);
+        var sequences = new SequenceTable(entries);
         return new Snapshot(head, 0, history(head).root(), sequences.size(), sequences.root());
     }
 

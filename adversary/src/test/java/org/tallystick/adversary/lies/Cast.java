@@ -25,7 +25,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -120,7 +120,7 @@ final class Cast {
                 .map(slice -> new SequenceEntry(slice.header().publisher(), 0, 1))
                 .toList();
         var state = new Snapshot(
-                first.head(), first.sizeBytes(), history.root(), entries.size(), new SequenceTree(entries).root());
+                first.head(), first.sizeBytes(), history.root(), entries.size(), new SequenceTable(entries).root());
         Batch checkpoint =
                 Batch.checkpointAfter(first.head(), 0, 0, 2_000, 0, new Checkpoint(state, state, Retention.DEFAULT));
         return new LogStart(CertifiedCheckpoint.of(certified(List.of(checkpoint)), 0), history, entries);

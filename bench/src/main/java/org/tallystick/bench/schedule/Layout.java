@@ -58,7 +58,8 @@ public final class Layout {
                 partitionCount(),
                 spec.partitions(),
                 workload.retention(),
-                share * stream.expectedMessages());
+                share * stream.expectedMessages(),
+                workload.scaledClients(spec.publishers()));
         topics.add(topic);
         partitionWeights.put(
                 topic,
@@ -68,7 +69,7 @@ public final class Layout {
             streamOf.add(stream);
             readersOf.add(new ArrayList<>());
         }
-        int count = workload.scaledClients(spec.publishers());
+        int count = topic.publishers();
         Weights weights =
                 Weights.shuffledZipf(count, spec.skew().publisher(), random(Seeds.Use.PUBLISHER_RANKS, index));
         for (int i = 0; i < count; i++) {

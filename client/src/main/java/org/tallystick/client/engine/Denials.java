@@ -3,6 +3,7 @@ package org.tallystick.client.engine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,17 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Prospect;
+import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
 
 /** "Not allowed" is an easy lie. So a member's refusal only makes the client look in the governance log, which has the proof. */
 final class Denials {
-    private record Question(int partition, Right right) {}
+    private record Question(
+            int partition, Right right, @Nullable PublisherId publisher) {}
 
     private final Context context;
     private final GovernanceReader governance;
@@ -33,9 +37,33 @@ final class Denials {
 
     /** Calls back only if the log bears the refusal out, and once for each asker. */
     void check(int partition, Right right, Object asker, Consumer<ClientException> ifDenied) {
-        waiting.computeIfAbsent(new Question(partition, right), any -> new LinkedHashMap<>())
+        check(partition, right, null, asker, ifDenied);
+    }
+
+    /** @param publisher the ID that was refused, if one was */
+    void check(
+            int partition,
+            Right right,
+            @Nullable PublisherId publisher,
+            Object asker,
+            Consumer<ClientException> ifDenied) {
+        waiting.computeIfAbsent(new Question(partition, right, publisher), any -> new LinkedHashMap<>())
                 .put(asker, ifDenied);
         look();
+    }
+
+    /** Reads the log at least up to the height. The answer is the denial, if there is one, and whether the log could be read. */
+    void checkAt(
+            long height, int partition, PublisherId publisher, BiConsumer<@Nullable ClientException, Boolean> answer) {
+        governance.expect(height);
+        governance.await(
+                catalog -> catalog.head().height() >= height,
+                GovernanceReader.Assurance.QUORUM,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> answer.accept(
+                        denial(catalog, new Question(partition, Right.PUBLISH, publisher)),
+                        catalog.head().height() >= height),
+                error -> answer.accept(error.failure() == Failure.REVOKED ? error : null, false));
     }
 
     private void look() {
@@ -72,6 +100,17 @@ final class Denials {
         String member = catalog.roster().memberName(app.member());
         Topic topic = catalog.topicOf(question.partition()).orElse(null);
         Right right = question.right();
+        PublisherId publisher = question.publisher();
+        if (publisher != null && catalog.publisherRules().endedAt(publisher.rowKey()) != PublisherRules.NEVER) {
+            ClientException revoked = revocation(context, catalog);
+            return revoked != null
+                    ? revoked
+                    : new ClientException(
+                            Failure.FORBIDDEN,
+                            "The publisher ID " + publisher
+                                    + " has been retired, or an earlier holder of the seat revoked"
+                                    + " the app's name. `tally proposal list` shows the decision. Publish under another ID or name.");
+        }
         if (topic == null || topic.access().of(right).includes(member, app.name())) {
             return null;
         }

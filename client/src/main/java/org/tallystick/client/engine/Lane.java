@@ -1,14 +1,17 @@
 package org.tallystick.client.engine;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
@@ -16,10 +19,12 @@ import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.EpochProof;
+import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
@@ -31,6 +36,9 @@ import org.tallystick.ledger.wire.ToClient;
  * <p>A new process does not know where an earlier one stopped, and that one's slices may still be on their way. So its
  * first slice goes alone, at the best number known, and is renumbered only on proof that it can never be logged. Once a
  * slice of this session is in the log, no earlier session's can follow: the numbers are this process's, and it pipelines.
+ *
+ * <p>Two IDs' slices have no order between them. So when the publisher has a new ID, the lane cuts nothing until the old one has
+ * no slice left that could still be logged, and then starts again from 0.
  */
 final class Lane extends Line.Item<Lane> {
     /** Small, because a node admits whole slices and others wait behind them. A larger record gets a slice of its own. */
@@ -48,6 +56,12 @@ final class Lane extends Line.Item<Lane> {
     /** Slices under numbers that the log has passed. They only fetch the proof of what it holds. */
     private final List<Flight> resends = new ArrayList<>();
 
+    private PublisherId publisher;
+    private @Nullable ExpiryInquiry inquiry;
+
+    /** True if a slice that was given up could still be logged. The next acknowledgement under the same ID rules that out. */
+    private boolean hasLooseSlices;
+
     private long session;
     private boolean ownsNumbers;
     private long nextSequence;
@@ -60,6 +74,31 @@ final class Lane extends Line.Item<Lane> {
         this.outcomes = outcomes;
         this.partition = partition;
         this.session = session;
+        this.publisher = outbox.ids.current();
+    }
+
+    PublisherId publisher() {
+        return publisher;
+    }
+
+    ExpiryInquiry inquiry(Function<Lane, ExpiryInquiry> ifNone) {
+        if (inquiry == null) {
+            inquiry = ifNone.apply(this);
+        }
+        return inquiry;
+    }
+
+    private boolean shouldRenew() {
+        return !publisher.equals(outbox.ids.current()) && (!hasLooseSlices || outbox.hasSurelyExpired(publisher));
+    }
+
+    private void renew() {
+        publisher = outbox.ids.current();
+        inquiry = null;
+        hasLooseSlices = false;
+        ownsNumbers = false;
+        provenNextSequence = 0;
+        provenSession = 0;
     }
 
     long provenNextSequence() {
@@ -74,7 +113,10 @@ final class Lane extends Line.Item<Lane> {
         }
         Flight last = pipeline.peekLast();
         boolean mayFollow = last == null
-                || (ownsNumbers && !last.maySkip && (first.sequence == null || first.sequence == nextSequence));
+                || (ownsNumbers
+                        && !last.maySkip
+                        && !shouldRenew()
+                        && (first.sequence == null || first.sequence == nextSequence));
         return mayFollow || isResend(first) ? first.bytesInSlice() + Flight.OVERHEAD_BYTES : 0;
     }
 
@@ -84,6 +126,9 @@ final class Lane extends Line.Item<Lane> {
 
     /** Call only if {@link #nextCostBytes} is not 0. */
     Flight cut(int roomBytes) {
+        if (pipeline.isEmpty() && shouldRenew()) {
+            renew();
+        }
         List<Pending> messages = take(Math.min(roomBytes - Flight.OVERHEAD_BYTES, SLICE_BYTES));
         Pending first = messages.get(0);
         boolean isResend = isResend(first);
@@ -97,7 +142,7 @@ final class Lane extends Line.Item<Lane> {
             bodies.add(message.record);
         }
         Records records = Records.of(bodies);
-        var header = new SliceHeader(outbox.publisher, partition, session, sequence, messages.size(), records.root());
+        var header = new SliceHeader(publisher, partition, session, sequence, messages.size(), records.root());
         var flight = new Flight(this, header, records, messages, !isResend && sequence > nextSequence);
         (isResend ? resends : pipeline).add(flight);
         if (!isResend && !flight.maySkip) {
@@ -212,6 +257,26 @@ final class Lane extends Line.Item<Lane> {
         }
     }
 
+    /** The ID has expired, and no slice from this number on is in the log or ever will be. The earlier ones await their receipts. */
+    void onFinalSequence(long finalSequence, FinalSequenceProof proof) {
+        hasLooseSlices = false;
+        for (Flight last; (last = pipeline.peekLast()) != null && last.header.firstSequence() >= finalSequence; ) {
+            requeueFrom(0, pipeline.removeLast());
+            outbox.onLanded(last, false);
+        }
+        if (!outbox.ids.areRenewed()) {
+            var error = new ClientException(
+                    Failure.ID_EXPIRED,
+                    "The publisher ID expired before the message was logged, so it is not published. It is safe to send"
+                            + " it again under a new ID.",
+                    proof);
+            // A resend of an earlier number still gets its receipt.
+            Predicate<Pending> isAbsent = message -> message.sequence == null || message.sequence >= finalSequence;
+            queue.stream().filter(isAbsent).forEach(message -> outcomes.fail(message, error));
+            queue.removeIf(isAbsent);
+        }
+    }
+
     private boolean expire(Flight flight, SequenceProof proof) {
         var error = new ClientException(
                 Failure.RECEIPT_EXPIRED,
@@ -226,6 +291,7 @@ final class Lane extends Line.Item<Lane> {
     }
 
     private void acknowledge(Flight flight, ToClient.Logged logged) {
+        hasLooseSlices &= flight.header.session() != session;
         ownsNumbers = true;
         nextSequence = Math.max(nextSequence, flight.header.nextSequence());
         MerkleTree tree = flight.messages.size() == 1 ? null : new MerkleTree(flight.records.hashes());
@@ -291,7 +357,7 @@ final class Lane extends Line.Item<Lane> {
     private void fence(long rivalSession, long rivalFromSequence, Encodable proof) {
         var fenced = new ClientException(
                 Failure.FENCED,
-                "Another process has taken over this publisher ID, so the message was not published and this publisher has stopped. Give each process that runs at the same time its own instance number.",
+                "Another process has taken over this publisher ID, so the message was not published and this publisher has stopped. Give each process that runs at the same time its own instance number, or leave it out.",
                 proof);
         // Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
         abandon(flight -> rivalSession > session && flight.header.firstSequence() >= rivalFromSequence
@@ -338,12 +404,20 @@ final class Lane extends Line.Item<Lane> {
             case NOT_AUTHENTIC -> true;
             case SEQUENCE_GAP -> flight.maySkip;
             case OVER_QUOTA -> provenNextSequence == 0 || flight.header.partition() == Catalog.GOVERNANCE_PARTITION;
+            case ID_EXPIRED -> !outbox.mayHaveExpired(publisher);
             default -> false;
         };
     }
 
     /** Gives up a slice that f+1 members refuse, which is alone in the pipeline. */
     void onRefused(Flight flight, Refusal reason) {
+        if (reason == Refusal.ID_EXPIRED) {
+            giveUp(Outcomes.unknown(
+                    "The members say that the publisher ID has expired, or expires over an hour from now."
+                            + " Its expiry is " + Instant.ofEpochMilli(publisher.expiresAtMillis())
+                            + ": check this machine's clock"));
+            return;
+        }
         // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
         session++;
         ClientException error = reason == Refusal.SEQUENCE_GAP
@@ -351,15 +425,30 @@ final class Lane extends Line.Item<Lane> {
                         Failure.SEQUENCE_GAP,
                         "Sequence number " + flight.header.firstSequence() + " skips numbers: the log expects "
                                 + provenNextSequence + ". The message was not published. Send the missing ones first.")
-                : new ClientException(
-                        Failure.OVER_QUOTA,
-                        "This member's apps have used up their share of the partition's publisher IDs, or of the governance log, so the message was not published. Publish under an ID that the partition already knows, or to another partition.");
+                : new ClientException(Failure.OVER_QUOTA, overQuota());
         abandon(any -> error);
+    }
+
+    private String overQuota() {
+        return "This app or its member has used up its budget of publisher IDs in the partition, so the message was not"
+                + " published. An expiring ID is given back within 2 minutes of its expiry, which is "
+                + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
+                + " minutes after its first use by default, and an hour at"
+                + " most. A named ID is given back by `tally propose retire-publishers`, and all of an app's by revoking"
+                + " it. A quorum can raise the budget with `tally propose publisher-budget`."
+                + (partition == Catalog.GOVERNANCE_PARTITION
+                        ? " Or else the member's share of the governance log is used up: see `tally limit list`."
+                        : "");
     }
 
     /** Some of its slices may yet be logged. So if the right comes back, it goes on as a new process would. */
     void onForbidden(ClientException error) {
         outcomes.failAll(queue, error);
+        giveUp(error);
+    }
+
+    /** Fails the slices that are out, though they may yet be logged. */
+    void giveUp(ClientException error) {
         abandonAll(error);
         session++;
         ownsNumbers = false;
@@ -371,6 +460,7 @@ final class Lane extends Line.Item<Lane> {
             if (flight.logged != null) {
                 acknowledge(flight, flight.logged);
             } else {
+                hasLooseSlices = true;
                 fail(flight, error.apply(flight));
             }
         }

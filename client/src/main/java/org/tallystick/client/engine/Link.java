@@ -157,6 +157,8 @@ final class Link implements Network.Receiver {
             return located.id();
         } else if (message instanceof ToClient.Latest latest) {
             return latest.id();
+        } else if (message instanceof ToClient.FinalSequence last) {
+            return last.id();
         } else if (message instanceof ToClient.Status status) {
             return status.id();
         } else if (message instanceof ToClient.Pong pong) {

@@ -35,7 +35,7 @@ final class Outbox implements Traffic {
     /** A busy node must read whatever it refuses, from thousands of publishers. */
     private static final long MAX_HOLD_MICROS = 4 * Agenda.SECONDS;
 
-    final PublisherId publisher;
+    final PublisherIds ids;
 
     private final Context context;
     private final Route route;
@@ -77,14 +77,14 @@ final class Outbox implements Traffic {
             Context context,
             Route route,
             Denials denials,
-            PublisherId publisher,
+            PublisherIds ids,
             long session,
             Outcomes outcomes,
             Consumer<ClientException> onFatal) {
         this.context = context;
         this.route = route;
         this.denials = denials;
-        this.publisher = publisher;
+        this.ids = ids;
         this.session = session;
         this.signingKey = context.identity.keys().signing();
         this.credential = context.identity.credential();
@@ -235,21 +235,22 @@ final class Outbox implements Traffic {
         if (message instanceof ToClient.Logged logged) {
             SliceHeader header = logged.proof().header();
             Lane lane = lanes.get(header.partition());
-            if (lane != null && header.publisher().equals(publisher) && lane.wouldLearnFrom(header)) {
+            if (lane != null && header.publisher().equals(lane.publisher()) && lane.wouldLearnFrom(header)) {
                 context.verifier.verify(logged.proof());
                 lane.onLogged(logged);
             }
         } else if (message instanceof ToClient.Expired expired) {
             SequenceProof proof = expired.proof();
             Lane lane = lanes.get(proof.trim().partition());
-            if (lane != null && proof.entry().publisher().equals(publisher)) {
+            if (lane != null && proof.entry().isOf(lane.publisher())) {
                 context.verifier.verify(proof);
                 lane.onExpired(proof);
             }
-        } else if (message instanceof ToClient.Refused refused
-                && refused.publisher().equals(publisher)) {
+        } else if (message instanceof ToClient.Refused refused) {
             Lane lane = lanes.get(refused.partition());
-            Flight flight = lane == null ? null : lane.flightAt(refused.firstSequence());
+            Flight flight = lane == null || !refused.publisher().equals(lane.publisher())
+                    ? null
+                    : lane.flightAt(refused.firstSequence());
             if (flight != null) {
                 onRefused(from, flight, refused.reason());
             }
@@ -263,7 +264,16 @@ final class Outbox implements Traffic {
             outcomes.blame(context.roster.memberName(from.member) + " says that its disk is nearly full");
         }
         if (reason == Refusal.FORBIDDEN) {
-            denials.check(flight.lane.partition, Right.PUBLISH, flight.lane, flight.lane::onForbidden);
+            denials.check(
+                    flight.lane.partition,
+                    Right.PUBLISH,
+                    flight.header.publisher(),
+                    flight.lane,
+                    flight.lane::onForbidden);
+        } else if (reason == Refusal.ID_EXPIRED && mayHaveExpired(flight.header.publisher())) {
+            flight.lane
+                    .inquiry(lane -> new ExpiryInquiry(context, route, denials, lane))
+                    .ask();
         } else if (reason == Refusal.THROTTLED && route.uses(from)) {
             outcomes.blame(context.roster.memberName(from.member)
                     + " says that this app or its member is over its agreed rate: see `tally limit list`");
@@ -287,6 +297,16 @@ final class Outbox implements Traffic {
             }
             pump.request();
         }
+    }
+
+    /** By this client's clock, allowing for others that run ahead of it. */
+    boolean mayHaveExpired(PublisherId publisher) {
+        return publisher.isExpiredAt(context.wallMillis + ExpiryInquiry.MARGIN_MILLIS);
+    }
+
+    /** By this client's clock, allowing for others that run behind it. */
+    boolean hasSurelyExpired(PublisherId publisher) {
+        return publisher.isExpiredAt(context.wallMillis - ExpiryInquiry.MARGIN_MILLIS);
     }
 
     /** An honest member that is behind sees a gap where there is none. A quorum includes one that holds the whole log. */

@@ -24,7 +24,7 @@ import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** One publisher ID's messages. It takes all that it is given: bounding that is up to the caller. */
+/** One publisher's messages. It takes all that it is given: bounding that is up to the caller. */
 public final class PublisherEngine {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
     static final int SESSIONS_PER_MILLI = 1 << 16;
@@ -35,7 +35,7 @@ public final class PublisherEngine {
     private final Context context;
     private final Routes routes;
     private final Topics topics;
-    private final PublisherId id;
+    private final PublisherIds ids;
     private final Compression compression;
     private final long session;
     private final Outcomes outcomes;
@@ -56,7 +56,7 @@ public final class PublisherEngine {
         this.context = context;
         this.routes = routes;
         this.topics = topics;
-        this.id = new PublisherId(context.identity.credential().app(), options.instance(), options.expiresAtMillis());
+        this.ids = new PublisherIds(context, options.ids());
         this.compression = options.compression();
         this.session =
                 Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
@@ -66,8 +66,16 @@ public final class PublisherEngine {
         context.closers.add(closer);
     }
 
+    /** The one that new messages go under. */
     public PublisherId id() {
-        return id;
+        return ids.current();
+    }
+
+    private static ClientException noFixedId() {
+        return new ClientException(
+                Failure.NO_FIXED_ID,
+                "Sequence numbers belong to one publisher ID, and this publisher renews its own, so nothing was"
+                        + " published. Give it a named ID, with PublisherOptions.withInstance.");
     }
 
     public CompletableFuture<Receipt> send(OutgoingMessage message) {
@@ -80,6 +88,10 @@ public final class PublisherEngine {
 
     public CompletableFuture<Receipt> send(Pending message) {
         outcomes.add(message);
+        if (message.sequence != null && ids.areRenewed()) {
+            outcomes.fail(message, noFixedId());
+            return message.receipt;
+        }
         if (stoppedBy == null && lastTopic != null && lastTopic.name().equals(message.topic)) {
 
             assign(lastTopic, message);
@@ -154,7 +166,7 @@ public final class PublisherEngine {
     private Outbox outbox(int group) {
         Outbox outbox = outboxesByGroup.get(group);
         if (outbox == null) {
-            outbox = new Outbox(context, routes.main(group), topics.denials, id, session, outcomes, this::stop);
+            outbox = new Outbox(context, routes.main(group), topics.denials, ids, session, outcomes, this::stop);
             outboxesByGroup.put(group, outbox);
         }
         return outbox;
@@ -162,6 +174,9 @@ public final class PublisherEngine {
 
     /** The number that the log expects next, by the newest slice that a quorum of members can prove. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
+        if (ids.areRenewed()) {
+            return CompletableFuture.failedFuture(noFixedId());
+        }
         var result = new CompletableFuture<Long>();
         long deadlineMicros = context.requestDeadline();
         topics.find(
@@ -191,7 +206,7 @@ public final class PublisherEngine {
         Survey.run(
                 context,
                 routes.main(group),
-                queryId -> new ToNode.SequenceQuery(queryId, id, partition),
+                queryId -> new ToNode.SequenceQuery(queryId, id(), partition),
                 (member, answer) -> answer instanceof ToClient.Latest latest && learn(lane, latest),
                 context.quorum(),
                 answers -> {
@@ -221,22 +236,25 @@ public final class PublisherEngine {
     private boolean learn(Lane lane, ToClient.Latest latest) throws InvalidProofException {
         SliceProof slice = latest.proof();
         if (slice != null && slice.header().nextSequence() > lane.provenNextSequence()) {
-            checkOwn(lane, slice.header().publisher(), slice.header().partition());
+            checkOwn(
+                    lane,
+                    slice.header().publisher().equals(id()),
+                    slice.header().partition());
             context.verifier.verify(slice);
             lane.learn(slice.header().session(), slice.header().nextSequence());
         }
         SequenceProof expired = latest.expired();
         if (expired != null && expired.entry().nextSequence() > lane.provenNextSequence()) {
-            checkOwn(lane, expired.entry().publisher(), expired.trim().partition());
+            checkOwn(lane, expired.entry().isOf(id()), expired.trim().partition());
             context.verifier.verify(expired);
             lane.learn(expired.entry().session(), expired.entry().nextSequence());
         }
         return true;
     }
 
-    private void checkOwn(Lane lane, PublisherId publisher, int partition) throws InvalidProofException {
+    private void checkOwn(Lane lane, boolean isOwnId, int partition) throws InvalidProofException {
         InvalidProofException.check(
-                publisher.equals(id) && partition == lane.partition, "the proof is for another publisher or partition");
+                isOwnId && partition == lane.partition, "the proof is for another publisher or partition");
     }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */

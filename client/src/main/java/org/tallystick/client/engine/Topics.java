@@ -290,10 +290,7 @@ final class Topics {
             return;
         }
         if (commands == null) {
-            // An instance of its own, so that two processes of one app can create topics without fencing each other.
-            PublisherOptions options = PublisherOptions.DEFAULT
-                    .withInstance(context.random.nextInt(1 << 30, Integer.MAX_VALUE))
-                    .withDeliveryTimeout(context.options.requestTimeout());
+            PublisherOptions options = PublisherOptions.DEFAULT.withDeliveryTimeout(context.options.requestTimeout());
             commands = new PublisherEngine(context, routes, this, options, bytes -> {});
         }
         commands.sendCommand(command).whenComplete((receipt, error) -> {

@@ -33,8 +33,15 @@ public enum Failure {
     SEQUENCE_GAP,
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
     RECEIPT_EXPIRED,
-    /** f+1 members say that this member's apps have used up their share of the partition. The message was not published. */
+    /**
+     * f+1 members say that the app or its member has used up its budget in the partition. The message is not in the log. Only a
+     * lying member that has kept it could put it there later, at most once.
+     */
     OVER_QUOTA,
+    /** The publisher's fixed ID has expired. The message is not in the log and never will be. Proven. */
+    ID_EXPIRED,
+    /** Sequence numbers belong to one ID, and this publisher renews its own. The message was not published. */
+    NO_FIXED_ID,
     /** A later process has taken over this publisher ID. The message was not published. */
     FENCED,
     /** The credential is not valid in this exchange. */

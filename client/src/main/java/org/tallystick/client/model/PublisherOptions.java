@@ -4,54 +4,100 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.AppId;
 
 /**
  * How a publisher behaves. Start from {@link #DEFAULT}.
  *
- * @param instance tells apart the publishers of one app. A second process with the same instance fences the first
- * @param expiresAtMillis the ID's expiry, or 0 for a named ID
  * @param bufferBytes bounds the messages that are accepted and not yet acknowledged
  * @param maxBlock how long {@code send} waits for room in the buffer
  * @param deliveryTimeout if null, a message's future waits for as long as it takes
  */
 public record PublisherOptions(
-        long instance,
-        long expiresAtMillis,
+        Ids ids,
         Compression compression,
         long bufferBytes,
         Duration maxBlock,
         @Nullable Duration deliveryTimeout) {
-    public static final PublisherOptions DEFAULT = new PublisherOptions(
-            0, PublisherId.NO_EXPIRY, Compression.NONE, 32L * Limits.MIB, Duration.ofSeconds(60), null);
+    public static final Duration DEFAULT_ID_LIFE = Duration.ofMinutes(15);
 
-    public PublisherOptions {
-        if (instance < 0 || bufferBytes <= 0) {
-            throw new IllegalArgumentException("The instance must not be negative, and the buffer needs a size");
+    public static final PublisherOptions DEFAULT = new PublisherOptions(
+            new RenewedIds(DEFAULT_ID_LIFE), Compression.NONE, 32L * Limits.MIB, Duration.ofSeconds(60), null);
+
+    /** The publisher IDs that messages go under. */
+    public sealed interface Ids permits RenewedIds, FixedId {}
+
+    /** Random IDs that expire, each replaced at half its life. No two publishers share one, so none fences another. */
+    public record RenewedIds(Duration life) implements Ids {
+        /** Half of it must be far more than clocks differ. */
+        private static final Duration SHORTEST = Duration.ofMinutes(5);
+
+        private static final Duration LONGEST =
+                Duration.ofMillis(Limits.MAX_PUBLISHER_ID_LIFE_MILLIS).minus(SHORTEST);
+
+        public RenewedIds {
+            if (life.compareTo(SHORTEST) < 0 || life.compareTo(LONGEST) > 0) {
+                throw new IllegalArgumentException(
+                        "An ID's life must be " + SHORTEST.toMinutes() + " to " + LONGEST.toMinutes() + " minutes");
+            }
         }
     }
 
+    /** One ID, which the application has chosen. A second process with the same one fences the first. */
+    public record FixedId(long instance, long expiresAtMillis) implements Ids {
+        public FixedId {
+            if (instance < 0 || instance >= PublisherId.INSTANCES || expiresAtMillis < 0) {
+                throw new IllegalArgumentException(
+                        "The instance must be from 0 to 2^62 - 1, and the expiry must not be negative");
+            }
+        }
+
+        public PublisherId of(AppId app) {
+            return new PublisherId(app, instance, expiresAtMillis);
+        }
+    }
+
+    public PublisherOptions {
+        if (bufferBytes <= 0) {
+            throw new IllegalArgumentException("The buffer needs a size");
+        }
+    }
+
+    /**
+     * Publishes under a named ID, for an app that numbers its messages itself and resumes after a crash. Each partition that it
+     * uses remembers the ID until it is retired or the app is revoked, so use few.
+     */
     public PublisherOptions withInstance(long instance) {
         return withId(instance, PublisherId.NO_EXPIRY);
     }
 
-    /** Publishes under this one expiring ID, and never renews it. */
+    /** Publishes under this one expiring ID, and never renews it. The expiry may be at most an hour ahead. */
     public PublisherOptions withId(long instance, long expiresAtMillis) {
-        return new PublisherOptions(instance, expiresAtMillis, compression, bufferBytes, maxBlock, deliveryTimeout);
+        return with(new FixedId(instance, expiresAtMillis));
+    }
+
+    /** Publishes under random IDs that live this long. Shorter lives take less of a partition's budget when processes come and go. */
+    public PublisherOptions withIdLife(Duration life) {
+        return with(new RenewedIds(life));
+    }
+
+    private PublisherOptions with(Ids ids) {
+        return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
     public PublisherOptions withCompression(Compression compression) {
-        return new PublisherOptions(instance, expiresAtMillis, compression, bufferBytes, maxBlock, deliveryTimeout);
+        return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
     public PublisherOptions withBufferBytes(long bufferBytes) {
-        return new PublisherOptions(instance, expiresAtMillis, compression, bufferBytes, maxBlock, deliveryTimeout);
+        return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
     public PublisherOptions withMaxBlock(Duration maxBlock) {
-        return new PublisherOptions(instance, expiresAtMillis, compression, bufferBytes, maxBlock, deliveryTimeout);
+        return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
     public PublisherOptions withDeliveryTimeout(@Nullable Duration deliveryTimeout) {
-        return new PublisherOptions(instance, expiresAtMillis, compression, bufferBytes, maxBlock, deliveryTimeout);
+        return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 }

@@ -23,7 +23,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -172,7 +172,7 @@ final class CertifiedLog {
         SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
         return new ToClient.Expired(new SequenceProof(
                 entry,
-                new SequenceTree(entries.values()).prove(entry),
+                new SequenceTable(entries.values()).prove(entry.key()),
                 latestCheckpoint(header.partition()).orElseThrow()));
     }
 
@@ -181,7 +181,7 @@ final class CertifiedLog {
         of(partition)
                 .subList(0, height)
                 .forEach(range -> history.append(range.first().hash(), subtree -> {}));
-        var sequences = new SequenceTree(entriesAt(partition, height).values());
+        var sequences = new SequenceTable(entriesAt(partition, height).values());
         return new Snapshot(headAt(partition, height), 0, history.root(), sequences.size(), sequences.root());
     }
 

@@ -97,9 +97,9 @@ class PublishingAfterTrimmingTest {
         SequenceProof real = ((ToClient.Expired) exchange.log.shown(
                         exchange.log.lastLogged(FIRST_ID, any -> true).orElseThrow()))
                 .proof();
-        var inflated = new SequenceEntry(real.entry().publisher(), real.entry().session(), 2);
+        var inflated = new SequenceEntry(real.entry().key(), real.entry().session(), 2);
         exchange.home().answersInstead =
-                slice -> new ToClient.Expired(new SequenceProof(inflated, real.path(), real.trim()));
+                slice -> new ToClient.Expired(new SequenceProof(inflated, real.rows(), real.trim()));
 
         assertThat(exchange.await(publisher.send(text("b"))).sequence()).isEqualTo(1);
         assertThat(app.reasons()).containsExactly("0 LYING");

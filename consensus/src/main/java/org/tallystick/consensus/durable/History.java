@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
@@ -46,10 +47,16 @@ public interface History {
     /** The height of the first batch that can be read and whose time is not before this. */
     Optional<Long> heightOfTime(int partition, long timeMillis);
 
+    /** The height of the first checkpoint that can be read and whose time is not before this. */
+    Optional<Long> heightOfCheckpoint(int partition, long timeMillis);
+
+    /** The sequence table just before the batch at this height. Empty if that batch is trimmed. */
+    Optional<SequenceTable> sequencesBefore(int partition, long height);
+
     /** The height of the batch that holds this offset. */
     Optional<Long> heightOfOffset(int partition, long offset);
 
-    /** The height of the batch that holds this publisher's sequence number. */
+    /** The height of the batch that holds this publisher's sequence number, even if the ID has expired and its row has gone. */
     Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence);
 
     /** The height of the batch that holds this publisher's latest slice. */

@@ -11,7 +11,8 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -40,6 +41,9 @@ public final class LogSummary implements Encodable {
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
+    /** The times of the last checkpoint's removal, without its rows. */
+    private RowRemoval lastRemoval;
+
     private LogSummary(
             Accumulator history,
             Marks marks,
@@ -47,7 +51,9 @@ public final class LogSummary implements Encodable {
             long unsealedBytes,
             long unsealedSinceMillis,
             long lastCheckpointMillis,
-            long checkpointedUnder) {
+            long checkpointedUnder,
+            RowRemoval lastRemoval) {
+        this.lastRemoval = lastRemoval;
         this.checkpointedUnder = checkpointedUnder;
         this.history = history;
         this.marks = marks;
@@ -59,7 +65,7 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary empty(ChainHead genesis) {
-        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0, 0);
+        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0, 0, RowRemoval.NONE);
     }
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
@@ -71,7 +77,8 @@ public final class LogSummary implements Encodable {
                 0,
                 0,
                 0,
-                0);
+                0,
+                RowRemoval.NONE);
     }
 
     public LogSummary copy() {
@@ -82,7 +89,8 @@ public final class LogSummary implements Encodable {
                 unsealedBytes,
                 unsealedSinceMillis,
                 lastCheckpointMillis,
-                checkpointedUnder);
+                checkpointedUnder,
+                lastRemoval);
     }
 
     /** The trim point. */
@@ -93,6 +101,15 @@ public final class LogSummary implements Encodable {
     /** The governance height of the last checkpoint, or 0. */
     public long checkpointedUnder() {
         return checkpointedUnder;
+    }
+
+    /** The time of the last checkpoint, or 0. */
+    public long lastCheckpointMillis() {
+        return lastCheckpointMillis;
+    }
+
+    public RowRemoval lastRemoval() {
+        return lastRemoval;
     }
 
     /** The tree over the chain hashes so far. */
@@ -131,6 +148,7 @@ public final class LogSummary implements Encodable {
         unsealedBytes = 0;
         unsealedSinceMillis = 0;
         lastCheckpointMillis = time;
+        lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
     }
 
@@ -165,7 +183,8 @@ public final class LogSummary implements Encodable {
     }
 
     /** The one checkpoint that may follow {@code head} with this time. */
-    public Checkpoint checkpointAt(long timeMillis, ChainHead head, SequenceTree sequences, Retention retention) {
+    public Checkpoint checkpointAt(
+            long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
         int expired = 0;
         while (expired < marks.count()
@@ -176,7 +195,7 @@ public final class LogSummary implements Encodable {
         Snapshot trimTo = expired == 0 ? marks.start() : marks.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();
-        return new Checkpoint(here, isAllGone ? here : trimTo, retention);
+        return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. */
@@ -185,7 +204,15 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        return new LogSummary(Accumulator.read(in), Marks.read(in), in.u64(), in.u64(), in.u64(), in.u64(), in.u64());
+        return new LogSummary(
+                Accumulator.read(in),
+                Marks.read(in),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                RowRemoval.read(in));
     }
 
     @Override
@@ -196,7 +223,8 @@ public final class LogSummary implements Encodable {
                 .i64(unsealedBytes)
                 .i64(unsealedSinceMillis)
                 .i64(lastCheckpointMillis)
-                .i64(checkpointedUnder);
+                .i64(checkpointedUnder)
+                .put(lastRemoval);
     }
 
     @Override

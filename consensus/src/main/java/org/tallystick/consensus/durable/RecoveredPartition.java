@@ -1,11 +1,10 @@
 package org.tallystick.consensus.durable;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 
@@ -22,7 +21,7 @@ public record RecoveredPartition(
         long view,
         long askedView,
         @Nullable ChainHead certified,
-        Map<PublisherId, SequenceState> sequences,
+        SequenceTable sequences,
         List<Batch> held,
         @Nullable Leaf prepared,
         @Nullable Leaf committed,

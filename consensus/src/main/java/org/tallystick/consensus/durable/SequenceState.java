@@ -1,6 +1,5 @@
 package org.tallystick.consensus.durable;
 
-import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
 
 /** Where one publisher stands in one partition. */
@@ -9,10 +8,6 @@ public record SequenceState(long session, long nextSequence) {
 
     public static SequenceState after(SliceHeader slice) {
         return new SequenceState(slice.session(), slice.nextSequence());
-    }
-
-    public static SequenceState of(SequenceEntry entry) {
-        return new SequenceState(entry.session(), entry.nextSequence());
     }
 
     /** The one rule behind exactly-once (P4) and each publisher's order (P2). */

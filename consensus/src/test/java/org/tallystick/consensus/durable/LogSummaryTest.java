@@ -18,7 +18,8 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -125,7 +126,12 @@ class LogSummaryTest {
         }
         if (now >= summary.checkpointDueAtMillis(retention)) {
             add(Batch.checkpointAfter(
-                    head, 0, 0, now, 1, summary.checkpointAt(now, head, new SequenceTree(List.of()), retention)));
+                    head,
+                    0,
+                    0,
+                    now,
+                    1,
+                    summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE)));
         }
     }
 

@@ -19,7 +19,9 @@ public final class Sha256 {
         CHECKED_SIGNATURE,
         CHECKPOINT,
         ADDRESSES,
-        MOTION
+        MOTION,
+        SEQUENCE_ROWS,
+        SEQUENCE_TABLE
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

@@ -17,6 +17,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -39,6 +40,7 @@ public final class Catalog {
     private final Topics topics = new Topics();
     private final Rules rules = new Rules();
     private final Revocations revocations = new Revocations();
+    private final PublisherRules publisherRules = new PublisherRules();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     private Roster roster;
@@ -173,11 +175,15 @@ public final class Catalog {
         return revocations;
     }
 
+    public PublisherRules publisherRules() {
+        return publisherRules;
+    }
+
     public Decisions decisions() {
         return decisions;
     }
 
-    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential. */
+    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential or a publisher ID. */
     public long revisedAtHeight() {
         return revisedAtHeight;
     }
@@ -244,7 +250,17 @@ public final class Catalog {
 
     void revoke(Revoke revoke) {
         revocations.add(revoke, head.height());
+        publisherRules.add(revoke, seatOf(revoke.member()), head.height());
         revisedAtHeight = head.height();
+    }
+
+    void retire(RetirePublishers retire) {
+        publisherRules.add(retire, seatOf(retire.member()), head.height());
+        revisedAtHeight = head.height();
+    }
+
+    private int seatOf(String member) {
+        return roster.members().stream().map(Member::name).toList().indexOf(member);
     }
 
     void revise() {

@@ -14,6 +14,8 @@ public sealed interface Change extends Encodable
                 SetLimit,
                 SetAppRate,
                 SetCreators,
+                RetirePublishers,
+                SetPublisherBudget,
                 Revoke {
 
     /** What it changes. A motion has one change for each subject, so its changes can be judged one by one. */
@@ -32,6 +34,8 @@ public sealed interface Change extends Encodable
             case SetAppRate.TYPE -> SetAppRate.read(in);
             case SetCreators.TYPE -> SetCreators.read(in);
             case Revoke.TYPE -> Revoke.read(in);
+            case RetirePublishers.TYPE -> RetirePublishers.read(in);
+            case SetPublisherBudget.TYPE -> SetPublisherBudget.read(in);
             case ChangeSeat.TYPE -> ChangeSeat.read(in);
             default -> throw new MalformedException("unknown kind of change");
         };

@@ -28,6 +28,12 @@ public final class TopicHistory {
         return version.topic();
     }
 
+    /** {@link Long#MAX_VALUE} while it exists. */
+    public long deletedAtHeight() {
+        Version last = newest;
+        return last.topic().isDeleted() ? last.sinceHeight() : Long.MAX_VALUE;
+    }
+
     /** False if everyone could publish at every height. */
     public boolean hasRestrictedPublishers() {
         return hasRestrictedPublishers;

@@ -59,7 +59,7 @@ public final class Batch implements Encodable {
         this.slices = List.of();
         this.tree = null;
         this.head = ChainHead.at(header);
-        this.sizeBytes = BatchHeader.BYTES + Checkpoint.BYTES;
+        this.sizeBytes = BatchHeader.BYTES + checkpoint.encode().length;
         this.checkpoint = checkpoint;
     }
 

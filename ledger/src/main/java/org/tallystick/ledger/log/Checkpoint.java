@@ -13,8 +13,11 @@ import org.tallystick.ledger.crypto.Sha256;
  * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
  * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  */
-public record Checkpoint(Snapshot here, Snapshot start, Retention retention) implements Encodable {
-    public static final int BYTES = 2 * Snapshot.BYTES + 2 * Long.BYTES;
+public record Checkpoint(Snapshot here, Snapshot start, Retention retention, RowRemoval removal) implements Encodable {
+    /** One that removes no row. */
+    public Checkpoint(Snapshot here, Snapshot start, Retention retention) {
+        this(here, start, retention, RowRemoval.NONE);
+    }
 
     /** Stands in the batch's header where the root of its slices would. */
     public Digest hash() {
@@ -22,11 +25,11 @@ public record Checkpoint(Snapshot here, Snapshot start, Retention retention) imp
     }
 
     public static Checkpoint read(ByteReader in) {
-        return new Checkpoint(Snapshot.read(in), Snapshot.read(in), Retention.read(in));
+        return new Checkpoint(Snapshot.read(in), Snapshot.read(in), Retention.read(in), RowRemoval.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(here).put(start).put(retention);
+        out.put(here).put(start).put(retention).put(removal);
     }
 }

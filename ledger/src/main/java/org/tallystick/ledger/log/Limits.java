@@ -15,8 +15,14 @@ public final class Limits {
     public static final int MAX_BATCH_BYTES = 2 * MIB;
     public static final int MAX_BUNDLE_LEAVES = 1024;
 
-    /** A partition remembers each publisher for ever, and a rebuilding replica gets the whole table in one message. Each member's apps may have an equal share. */
-    public static final int MAX_PUBLISHERS_PER_PARTITION = 40_000;
+    /** The most publisher IDs that a quorum can let one member's apps have in a partition. */
+    public static final int MAX_ROWS_PER_MEMBER = 8192;
+
+    /** Enough for the largest roster. A rebuilding replica gets the whole table in one message. */
+    public static final int MAX_ROWS_PER_PARTITION = 32 * MAX_ROWS_PER_MEMBER;
+
+    /** How far an ID's expiry may lie beyond the time of a batch that holds it. So time gives every expiring row back soon. */
+    public static final long MAX_PUBLISHER_ID_LIFE_MILLIS = 60 * 60 * 1000;
 
     /** The longest run of batches that may depend on one certificate. */
     public static final int MAX_RANGE_BATCHES = 256;

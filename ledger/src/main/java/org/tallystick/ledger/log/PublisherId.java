@@ -39,6 +39,7 @@ public final class PublisherId implements Encodable {
     private final long expiresAtMillis;
     private final byte[] encoded;
     private final long fingerprint;
+    private final RowKey rowKey;
 
     /** A named ID. */
     public PublisherId(AppId app, long instance) {
@@ -59,6 +60,11 @@ public final class PublisherId implements Encodable {
                 .array();
         fingerprint =
                 Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length).a();
+        rowKey = new RowKey(
+                RowKey.nameOf(app.member(), app.name()),
+                RowKey.signerOf(app.keys().signing()),
+                expiresAtMillis == NO_EXPIRY ? ~instance : expiresAtMillis,
+                fingerprint);
     }
 
     public AppId app() {
@@ -82,9 +88,28 @@ public final class PublisherId implements Encodable {
         return !isNamed() && timeMillis >= expiresAtMillis;
     }
 
-    /** For hash tables. It is costly to make two publishers share one, but not impossible. */
-    public long fingerprint() {
-        return fingerprint;
+    /** Whether a batch with this time may hold a slice of it. */
+    public boolean isValidAt(long timeMillis) {
+        return isNamed()
+                || (timeMillis < expiresAtMillis
+                        && expiresAtMillis - timeMillis <= Limits.MAX_PUBLISHER_ID_LIFE_MILLIS);
+    }
+
+    public RowKey rowKey() {
+        return rowKey;
+    }
+
+    public boolean hasAppOf(PublisherId other) {
+        return this == other || Arrays.equals(encoded, 0, appBytes(), other.encoded, 0, other.appBytes());
+    }
+
+    /** Writes the first part of its byte form. */
+    public void writeApp(ByteWriter out) {
+        out.raw(encoded, 0, appBytes());
+    }
+
+    private int appBytes() {
+        return encoded.length - 2 * Long.BYTES;
     }
 
     public int sizeBytes() {

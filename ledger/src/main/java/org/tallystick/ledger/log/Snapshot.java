@@ -11,7 +11,7 @@ import org.tallystick.ledger.crypto.Digest;
  *
  * @param totalBytes the size of all batches so far
  * @param historyRoot of the tree whose leaf i is the chain hash at height i + 1
- * @param sequencesRoot of the {@link SequenceTree} with {@code publishers} entries
+ * @param sequencesRoot of the {@link SequenceTable} with {@code publishers} entries
  */
 public record Snapshot(ChainHead head, long totalBytes, Digest historyRoot, int publishers, Digest sequencesRoot)
         implements Encodable {

@@ -5,8 +5,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Snapshot;
 
 /** All that a replica needs to take up a partition at its trim point: the state there, and the proof of both. */
@@ -21,10 +21,7 @@ public record LogStart(CertifiedCheckpoint trim, Accumulator history, List<Seque
     }
 
     public static LogStart read(ByteReader in) {
-        return new LogStart(
-                CertifiedCheckpoint.read(in),
-                Accumulator.read(in),
-                in.list(Limits.MAX_PUBLISHERS_PER_PARTITION, SequenceEntry::read));
+        return new LogStart(CertifiedCheckpoint.read(in), Accumulator.read(in), SequenceTable.readEntries(in));
     }
 
     @Override

@@ -8,7 +8,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
@@ -16,11 +15,15 @@ import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Tenure;
 
@@ -193,12 +196,27 @@ public final class Verifier {
     public void verify(SequenceProof proof) throws InvalidProofException {
         Snapshot start = proof.trim().checkpoint().start();
         check(
-                proof.path().size() == start.publishers()
-                        && proof.path()
-                                .rootFrom(MerkleTree.leafHash(proof.entry()))
-                                .equals(start.sequencesRoot()),
+                proof.rows().areAllOf(proof.entry().key().member(), start)
+                        && proof.rows().entries().contains(proof.entry()),
                 "the sequence number is not in the checkpoint");
         verify(proof.trim());
+    }
+
+    /**
+     * Returns the first sequence number that the ID never used in the proof's partition. That holds unless the governance log had
+     * ended the ID, or deleted the topic, by the checkpoint's governance height: the caller must rule that out.
+     */
+    public long verify(FinalSequenceProof proof, PublisherId publisher) throws InvalidProofException {
+        Checkpoint checkpoint = proof.checkpoint().checkpoint();
+        check(
+                publisher.isExpiredAt(proof.checkpoint().batch().header().timeMillis()),
+                "the publisher ID had not expired by the checkpoint");
+        check(
+                !publisher.isExpiredAt(checkpoint.removal().removedUpToMillis()),
+                "the publisher's row may have been removed before the checkpoint");
+        check(proof.rows().areAllOf(publisher.app().member(), checkpoint.here()), "the rows are not the checkpoint's");
+        verify(proof.checkpoint());
+        return proof.rows().entryOf(publisher).map(SequenceEntry::nextSequence).orElse(0L);
     }
 
     public void verify(LogStart start) throws InvalidProofException {
@@ -207,9 +225,14 @@ public final class Verifier {
                 start.history().size() == snapshot.height()
                         && start.history().root().equals(snapshot.historyRoot()),
                 "the history does not match the checkpoint");
-        var sequences = new SequenceTree(start.sequences());
         check(
-                sequences.size() == snapshot.publishers() && sequences.root().equals(snapshot.sequencesRoot()),
+                start.sequences().stream().allMatch(entry -> entry.key().member() < Group.MAX_SIZE),
+                "a sequence number is of no member");
+        var sequences = new SequenceTable(start.sequences());
+        check(
+                sequences.size() == snapshot.publishers()
+                        && sequences.size() == start.sequences().size()
+                        && sequences.root().equals(snapshot.sequencesRoot()),
                 "the sequence numbers do not match the checkpoint");
         verify(start.trim());
     }

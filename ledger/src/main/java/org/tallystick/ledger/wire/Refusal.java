@@ -13,10 +13,12 @@ public enum Refusal {
     SEQUENCE_GAP,
     /** The node's disk is nearly full. */
     DISK_FULL,
-    /** The publisher's member has used up its share of the partition's publishers, or of the governance log. */
+    /** The app or its member has used up its budget of publisher IDs in the partition, or its share of the governance log. */
     OVER_QUOTA,
     /** The credential is revoked, or the app may not publish to the topic. The governance log proves which. */
     FORBIDDEN,
     /** The app, or its member's apps together, have used up their agreed rate. Send it again shortly. */
-    THROTTLED
+    THROTTLED,
+    /** By the node's clock the publisher ID has expired, or expires too far ahead. */
+    ID_EXPIRED
 }

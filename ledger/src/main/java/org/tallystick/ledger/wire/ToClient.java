@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.WaitReport;
@@ -189,6 +190,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** @param proof null if the node has no checkpoint from after the ID's expiry that would still have its row */
+    record FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(19).i64(id).u32(partition).optional(proof);
+        }
+    }
+
     /** The batches that follow the height asked for, or null if the node has none yet. */
     record Fetched(long id, int partition, @Nullable CertifiedRange range) implements ToClient {
         /** What precedes the range's own bytes. */
@@ -251,6 +260,7 @@ public sealed interface ToClient extends Encodable {
             case 16 -> new Expired(SequenceProof.read(in));
             case 17 -> new Leaving();
             case 18 -> new Crowded(in.list(Group.MAX_SIZE, WaitReport::read));
+            case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

@@ -42,6 +42,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Asks how far an expired ID came in a partition. Answered by {@link ToClient.FinalSequence}. */
+    record FinalSequenceQuery(long id, PublisherId publisher, int partition) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(14).i64(id).put(publisher).u32(partition);
+        }
+    }
+
     /**
      * Asks for the batches above these heights, now and as they come. It replaces any earlier subscription to the same
      * partitions, so it is also a seek: {@link ToClient.Subscribed} parts the old deliveries from the new.
@@ -171,6 +179,7 @@ public sealed interface ToNode extends Encodable {
             case 11 -> new CheckpointQuery(in.i64(), in.u32(), in.u64());
             case 12 -> new LocateTime(in.i64(), in.u32(), in.u64());
             case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
+            case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             default -> throw new MalformedException("unknown kind of client request");
         };

@@ -38,7 +38,8 @@ public final class GuestApp implements App {
         var publication = new Publication(id.name() + " " + sent++, topic, partitionIndex, 10);
         AppAudit audit = stage.auditor().apps();
         process.use(client -> {
-            PublisherEngine publisher = engine != null ? engine : client.newPublisher(PublisherOptions.DEFAULT);
+            PublisherEngine publisher =
+                    engine != null ? engine : client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
             engine = publisher;
             audit.onSent(publisher.id(), publication.text);
             process.whenDone(

@@ -113,7 +113,7 @@ public final class PublisherApp implements App {
 
     private PublisherEngine engineOf(ClientEngine client) {
         if (engine == null) {
-            engine = client.newPublisher(PublisherOptions.DEFAULT);
+            engine = client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         }
         return engine;
     }

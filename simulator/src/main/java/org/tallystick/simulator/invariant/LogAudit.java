@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
-import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -133,17 +133,10 @@ final class LogAudit {
         Invariant.P2_ONE_LOG.require(
                 chronicle.isCertified(head.partition(), head.height(), head.hash()),
                 () -> cast.nameOf(member) + " recovered " + head);
-        var expected = new HashMap<PublisherId, SequenceState>();
-        for (Batch batch : chronicle.log(head.partition()).subList(0, (int) head.height())) {
-            for (Slice slice : batch.slices()) {
-                SliceHeader header = slice.header();
-                expected.put(
-                        header.publisher(),
-                        new SequenceState(header.session(), header.firstSequence() + header.count()));
-            }
-        }
+        List<SequenceEntry> expected =
+                SequenceModel.after(chronicle.log(head.partition()).subList(0, (int) head.height()));
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
-                expected.equals(found.sequences()),
+                expected.equals(found.sequences().entries()),
                 () -> cast.nameOf(member) + " recovered wrong sequence numbers for partition " + head.partition());
     }
 }

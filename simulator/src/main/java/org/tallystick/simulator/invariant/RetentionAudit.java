@@ -1,17 +1,17 @@
 package org.tallystick.simulator.invariant;
 
-import java.util.HashMap;
 import java.util.List;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
-import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.simulator.world.Chronicle;
@@ -56,12 +56,28 @@ final class RetentionAudit {
                         && describes(checkpoint.start(), before),
                 () -> Describe.batch(batch) + " holds " + checkpoint);
         checkTrim(batch, before, (int) checkpoint.start().height());
+        List<SequenceEntry> rows = SequenceModel.after(before);
+        checkpoint.removal().rows().stream()
+                .forEach(place -> checkRemoved(batch, rows.get(place).key()));
+    }
+
+    /** Otherwise an old slice of that ID could be logged again. */
+    private void checkRemoved(Batch checkpoint, RowKey key) {
+        BatchHeader header = checkpoint.header();
+        boolean isTopicDeleted = catalog.historyOf(header.partition())
+                .filter(topic -> topic.at(header.governanceHeight()).isDeleted())
+                .isPresent();
+        Invariant.P4_EXACTLY_ONCE.require(
+                key.expiresAtMillis() <= header.timeMillis() - RowRemoval.GRACE_MILLIS
+                        || catalog.publisherRules().endedAt(key) <= header.governanceHeight()
+                        || isTopicDeleted,
+                () -> Describe.batch(checkpoint) + " removes the row of an ID that has not ended: " + key);
     }
 
     /** The snapshot itself was checked when its checkpoint was certified. */
     void onJump(String member, LogStart start) {
         Invariant.CHECKPOINTS_ARE_TRUE.require(
-                new SequenceTree(start.sequences())
+                new SequenceTable(start.sequences())
                         .root()
                         .equals(start.snapshot().sequencesRoot()),
                 () -> member + " stored false sequence numbers for partition "
@@ -73,20 +89,14 @@ final class RetentionAudit {
             return snapshot.height() == 0 && snapshot.publishers() == 0;
         }
         List<Batch> covered = log.subList(0, (int) snapshot.height());
-        var sequences = new HashMap<PublisherId, SequenceEntry>();
-        covered.stream()
-                .flatMap(batch -> batch.slices().stream())
-                .map(Slice::header)
-                .forEachOrdered(slice -> sequences.put(
-                        slice.publisher(),
-                        new SequenceEntry(slice.publisher(), slice.session(), slice.firstSequence() + slice.count())));
+        List<SequenceEntry> sequences = SequenceModel.after(covered);
         return snapshot.head().equals(covered.getLast().head())
                 && snapshot.totalBytes() == bytesOf(covered)
                 && snapshot.historyRoot()
                         .equals(MerkleTree.rootOf(
                                 covered.stream().map(Batch::hash).toList()))
                 && snapshot.publishers() == sequences.size()
-                && snapshot.sequencesRoot().equals(new SequenceTree(sequences.values()).root());
+                && snapshot.sequencesRoot().equals(new SequenceTable(sequences).root());
     }
 
     /** Age is measured in true time, less the most that honest clocks have disagreed. No batch's own date is believed. */

@@ -125,8 +125,8 @@ final class RetentionLies implements Tactics {
                     case ToClient.Expired(SequenceProof real)
                     when liar.tells(Lie.FALSELY_EXPIRED) -> {
                         SequenceEntry entry = real.entry();
-                        var further = new SequenceEntry(entry.publisher(), entry.session(), entry.nextSequence() + 100);
-                        yield new ToClient.Expired(new SequenceProof(further, real.path(), real.trim()));
+                        var further = new SequenceEntry(entry.key(), entry.session(), entry.nextSequence() + 100);
+                        yield new ToClient.Expired(new SequenceProof(further, real.rows(), real.trim()));
                     }
                     default -> answer;
                 });

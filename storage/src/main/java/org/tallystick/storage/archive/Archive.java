@@ -17,13 +17,13 @@ import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.JournalRepair;
-import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The history files and their index. Any thread may read; those that change it take turns. */
 public final class Archive {
     private final Disk disk;
-    private final PublisherNumbers publishers;
+    private final AppNumbers apps;
     private final Spares spares;
     private final KeyValueStore store;
     private final ArchiveIndex index;
@@ -34,18 +34,12 @@ public final class Archive {
     private volatile @Nullable Filing filing;
     private long nextFile;
 
-    private Archive(
-            Disk disk,
-            PublisherNumbers publishers,
-            Spares spares,
-            KeyValueStore store,
-            int fileBytes,
-            Keeping keeping) {
+    private Archive(Disk disk, AppNumbers apps, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping) {
         this.keeping = keeping;
         this.budget = new DiskBudget(keeping.diskBytesPerSecond(), 16L * fileBytes);
         this.fileBytes = fileBytes;
         this.disk = disk;
-        this.publishers = publishers;
+        this.apps = apps;
         this.spares = spares;
         this.store = store;
         this.index = new ArchiveIndex(store);
@@ -55,14 +49,14 @@ public final class Archive {
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
     public static Archive open(
             Disk disk,
-            PublisherNumbers publishers,
+            AppNumbers apps,
             Spares spares,
             KeyValueStore store,
             int fileBytes,
             Keeping keeping,
             Consumer<String> notes)
             throws IOException {
-        var archive = new Archive(disk, publishers, spares, store, fileBytes, keeping);
+        var archive = new Archive(disk, apps, spares, store, fileBytes, keeping);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -108,7 +102,7 @@ public final class Archive {
             toCopy.removeIf(done::contains);
         }
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new Filing(disk, spares, journal, publishers, nextFile, toCopy, fileBytes);
+            var files = new Filing(disk, spares, journal, apps, nextFile, toCopy, fileBytes);
             nextFile += files.fileCount();
             filing = files;
             for (HistoryFile file : files.finish()) {
@@ -201,7 +195,7 @@ public final class Archive {
     }
 
     ArchivedBlock blockAt(BlockEntry entry) {
-        return new ArchivedBlock(disk, publishers, entry);
+        return new ArchivedBlock(disk, apps, entry);
     }
 
     HistoryFile.Writer newFile() throws IOException {

@@ -11,14 +11,13 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
-import org.tallystick.storage.journal.PublisherNumbers;
 
 /** A block in a history file: each batch's length, the batches or their places, one certificate and a checksum. */
-record ArchivedBlock(Disk disk, PublisherNumbers numbers, BlockEntry entry) implements Block {
+record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements Block {
     static void encode(Piece piece, ByteWriter out) {
         int from = out.size();
         piece.writeWithLengths(out);
@@ -74,13 +73,11 @@ record ArchivedBlock(Disk disk, PublisherNumbers numbers, BlockEntry entry) impl
 
     /**
      * The batches above a height, which is one of this block's but not its last. Damage anywhere in the block throws.
-     *
-     * @param publishers the partition's, in the order of their rows
      */
-    Suffix suffixAfter(long height, List<PublisherId> publishers) throws IOException {
+    Suffix suffixAfter(long height) throws IOException {
         Piece whole = readAll();
         int dropped = countUpTo(height);
-        BlockStart start = start().after(whole.decode().batches().subList(0, dropped), publishers);
+        BlockStart start = start().after(whole.decode().batches().subList(0, dropped));
         var rest = new Piece(whole.batches().subList(dropped, entry.batchCount()), whole.certificate());
         var bytes = new ByteWriter();
         encode(rest, bytes);

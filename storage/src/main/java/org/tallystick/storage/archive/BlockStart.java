@@ -1,10 +1,6 @@
 package org.tallystick.storage.archive;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -12,72 +8,48 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.storage.journal.VarLongs;
 
 /**
  * What a partition's log added up to just before a block. Every search is a binary search over these, and the state at
  * any height is one block's batches away, so there is no index entry for a single batch, publisher or subtree.
  *
- * @param skippedTo the height of the partition's last jump to a trim point, which fixes the order of its publishers
- * @param sessions by the publisher's row in the partition's table; rows are only ever added
+ * @param skippedTo the height of the partition's last jump to a trim point
+ * @param lastCheckpointMillis the time of the last checkpoint, or 0 if there has been none since that jump
+ * @param rows the sequence table in its byte form, since most readers of a block do not need it
  */
-public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, long[] sessions, long[] nextSequences)
+@SuppressWarnings("ArrayRecordComponent")
+public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, long lastCheckpointMillis, byte[] rows)
         implements Encodable {
     public BlockStart {
-        MalformedException.require(
-                history.size() == parent.height() && sessions.length == nextSequences.length,
-                "a block's start contradicts itself");
+        MalformedException.require(history.size() == parent.height(), "a block's start contradicts itself");
     }
 
-    /** @param publishers the partition's, in the order of their rows */
-    public static BlockStart of(
-            ChainHead parent,
-            long skippedTo,
-            Accumulator history,
-            Collection<SequenceEntry> sequences,
-            List<PublisherId> publishers) {
-        var byPublisher = new HashMap<PublisherId, SequenceEntry>();
-        sequences.forEach(entry -> byPublisher.put(entry.publisher(), entry));
-        List<SequenceEntry> rows = publishers.stream()
-                .takeWhile(byPublisher::containsKey)
-                .map(byPublisher::get)
-                .toList();
-        MalformedException.require(rows.size() == byPublisher.size(), "a sequence table names an unknown publisher");
-        return new BlockStart(
-                parent,
-                skippedTo,
-                history,
-                rows.stream().mapToLong(SequenceEntry::session).toArray(),
-                rows.stream().mapToLong(SequenceEntry::nextSequence).toArray());
+    public BlockStart(
+            ChainHead parent, long skippedTo, Accumulator history, long lastCheckpointMillis, SequenceTable sequences) {
+        this(parent, skippedTo, history, lastCheckpointMillis, sequences.encode());
     }
 
-    public long nextSequence(int row) {
-        return row < nextSequences.length ? nextSequences[row] : 0;
-    }
-
-    public List<SequenceEntry> sequences(List<PublisherId> publishers) {
-        MalformedException.require(sessions.length <= publishers.size(), "a block's start names an unknown publisher");
-        return IntStream.range(0, sessions.length)
-                .mapToObj(row -> new SequenceEntry(publishers.get(row), sessions[row], nextSequences[row]))
-                .toList();
+    public SequenceTable sequences() {
+        return new SequenceTable(ByteReader.decode(rows, SequenceTable::readEntries));
     }
 
     /** The state after these batches, which must follow the parent. */
-    public BlockStart after(List<Batch> batches, List<PublisherId> publishers) {
+    public BlockStart after(List<Batch> batches) {
         Accumulator tree = history.copy();
-        var entries = new ArrayList<>(sequences(publishers));
+        SequenceTable table = sequences();
+        long checkpointMillis = lastCheckpointMillis;
         for (Batch batch : batches) {
             tree.append(batch.hash(), _ -> {});
-            for (Slice slice : batch.slices()) {
-                SliceHeader header = slice.header();
-                entries.add(new SequenceEntry(header.publisher(), header.session(), header.nextSequence()));
-            }
+            table.add(batch);
+            checkpointMillis = batch.checkpoint() == null
+                    ? checkpointMillis
+                    : batch.header().timeMillis();
         }
-        return of(batches.isEmpty() ? parent : batches.getLast().head(), skippedTo, tree, entries, publishers);
+        return new BlockStart(
+                batches.isEmpty() ? parent : batches.getLast().head(), skippedTo, tree, checkpointMillis, table);
     }
 
     public static BlockStart read(ByteReader in) {
@@ -85,14 +57,14 @@ public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, 
                 ChainHead.read(in),
                 VarLongs.read(in),
                 Accumulator.read(in),
-                VarLongs.readAll(in),
-                VarLongs.readAll(in));
+                VarLongs.read(in),
+                in.bytes(Limits.MAX_FRAME_BYTES));
     }
 
     @Override
     public void write(ByteWriter out) {
         VarLongs.write(out.put(parent), skippedTo);
-        VarLongs.writeAll(out.put(history), sessions);
-        VarLongs.writeAll(out, nextSequences);
+        VarLongs.write(out.put(history), lastCheckpointMillis);
+        out.bytes(rows);
     }
 }

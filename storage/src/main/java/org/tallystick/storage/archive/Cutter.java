@@ -12,7 +12,7 @@ import org.tallystick.ledger.log.Limits;
 /**
  * Cuts blocks that have a trim point inside them. A range that came with one certificate is one block however large it
  * is, and its source chose where it ends, so keeping such blocks whole would let a peer choose how much space we waste.
- * It writes nothing, and a block that it cannot read or place stays whole.
+ * It writes nothing, and a block that it cannot read stays whole.
  */
 final class Cutter {
     /** If this many of a block would fit, its batches are taken to be of one size. */
@@ -55,7 +55,7 @@ final class Cutter {
         // Only real sizes decide, or a block that cannot be cut would be moved again and again.
         var suffixes = new HashMap<Inventory.Item, Suffix>();
         for (Cut cut : cuts) {
-            Optional<Suffix> suffix = suffix(file, cut, trimmed);
+            Optional<Suffix> suffix = suffix(file, cut);
             suffix.ifPresent(found -> suffixes.put(cut.item(), found));
             bytes += suffix.map(found -> found.bytes().size()).orElse(cut.item().length());
             if (bytes > maxBytes) {
@@ -78,17 +78,13 @@ final class Cutter {
         }
     }
 
-    private Optional<Suffix> suffix(long file, Cut cut, TrimPoints trimmed) {
+    private Optional<Suffix> suffix(long file, Cut cut) {
         try {
             BlockEntry entry = index.block(file, cut.item()).orElse(null);
             if (entry == null) {
                 return Optional.empty();
             }
-            var publishers =
-                    trimmed.publishersSince(entry.partition(), entry.start().skippedTo());
-            return publishers.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(archive.blockAt(entry).suffixAfter(cut.afterHeight(), publishers.get()));
+            return Optional.of(archive.blockAt(entry).suffixAfter(cut.afterHeight()));
         } catch (IOException | MalformedException damage) {
             // Readers and the scrub report it. It must not get a fresh checksum.
             return Optional.empty();

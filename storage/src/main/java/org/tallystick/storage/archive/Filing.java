@@ -11,8 +11,8 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
-import org.tallystick.storage.journal.PublisherNumbers;
 
 /** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
 final class Filing {
@@ -23,7 +23,7 @@ final class Filing {
             Disk disk,
             Spares spares,
             Disk.Reader journal,
-            PublisherNumbers publishers,
+            AppNumbers apps,
             long firstNumber,
             List<Arrival> arrivals,
             int fileBytes) {
@@ -44,7 +44,7 @@ final class Filing {
                 files.add(new FutureTask<>(() -> write(
                         new HistoryFile.Writer(disk, fitsSpare ? spares.take(Spares.Kind.HISTORY) : null, number),
                         contents,
-                        new JournalCopier(journal, publishers))));
+                        new JournalCopier(journal, apps))));
             }
         }
     }

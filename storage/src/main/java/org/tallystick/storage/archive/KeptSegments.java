@@ -15,8 +15,8 @@ import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -113,7 +113,7 @@ final class KeptSegments {
     }
 
     /** Reads the batches at these places, which count segments from the first that was kept, and checks each. */
-    static List<ByteBuffer> read(Disk disk, PublisherNumbers publishers, long file, long[] places, int[] lengths)
+    static List<ByteBuffer> read(Disk disk, AppNumbers apps, long file, long[] places, int[] lengths)
             throws IOException {
         var names = new HashMap<Integer, String>();
         var parts = new ArrayList<Disk.Part>(places.length);
@@ -129,7 +129,7 @@ final class KeptSegments {
             Disk.Part part = parts.get(i);
             byte[] record = read(disk, part);
             try {
-                batches.add(PackedBatch.unpack(record, lengths[i], publishers));
+                batches.add(PackedBatch.unpack(record, lengths[i], apps));
             } catch (MalformedException e) {
                 throw new MalformedException(
                         e.getMessage() + " in " + disk.describe(part.file()) + ", byte " + part.position());
@@ -138,11 +138,10 @@ final class KeptSegments {
         return batches;
     }
 
-    static BatchLocation locate(Disk disk, PublisherNumbers publishers, long file, long place, int batchBytes)
-            throws IOException {
+    static BatchLocation locate(Disk disk, AppNumbers apps, long file, long place, int batchBytes) throws IOException {
         var part = new Disk.Part(
                 name(file, Segments.segmentOf(place)), Segments.offsetOf(place), PackedBatch.mostBytesFor(batchBytes));
-        return new BatchLocation(part.file(), part.position(), PackedBatch.lengthOf(read(disk, part), publishers));
+        return new BatchLocation(part.file(), part.position(), PackedBatch.lengthOf(read(disk, part), apps));
     }
 
     private static byte[] read(Disk disk, Disk.Part part) throws IOException {

@@ -106,10 +106,7 @@ public final class Blocks {
         int count = (int) (toHeight + 1 - block.firstHeight());
         return count == 0
                 ? block.start()
-                : block.start()
-                        .after(
-                                block.readAll().decode().batches().subList(0, count),
-                                memory.publishers(block.partition()));
+                : block.start().after(block.readAll().decode().batches().subList(0, count));
     }
 
     static DamagedHistoryException damaged(int partition, long height, @Nullable Exception cause) {

@@ -2,7 +2,6 @@ package org.tallystick.storage.history;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Block;
@@ -48,12 +47,18 @@ public final class Proofs {
                 return Optional.empty();
             }
             BlockStart state = blocks.stateAfter(partition, start);
-            List<PublisherId> publishers = memory.publishers(partition);
-            if (memory.bounds(partition).skippedTo() != bounds.skippedTo()) {
-                throw new Blocks.TrimmedException();
-            }
-            return checkpointIn(bounds).map(trim -> new LogStart(trim, state.history(), state.sequences(publishers)));
+            return checkpointIn(bounds)
+                    .map(trim -> new LogStart(
+                            trim, state.history(), state.sequences().entries()));
         });
+    }
+
+    public Optional<SequenceTable> sequencesBefore(int partition, long height) {
+        return untilNotOvertaken(
+                partition,
+                bounds -> bounds.holds(height)
+                        ? Optional.of(blocks.stateAfter(partition, height - 1).sequences())
+                        : Optional.empty());
     }
 
     public Optional<InclusionProof> proveHistory(int partition, long height, long size) {

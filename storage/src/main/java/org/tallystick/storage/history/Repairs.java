@@ -9,6 +9,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Arrival;
@@ -103,14 +104,14 @@ public final class Repairs {
                     && peersStart != null
                     && peersStart.snapshot().height() == parent
                     && parent >= bounds.skippedTo()) {
-                start = BlockStart.of(
+                start = new BlockStart(
                         peersStart.snapshot().head(),
                         bounds.skippedTo(),
                         peersStart.history(),
-                        peersStart.sequences(),
-                        memory.publishers(partition));
+                        0,
+                        new SequenceTable(peersStart.sequences()));
             } else if (start == null && parent == 0 && bounds.start().height() == 0) {
-                start = new BlockStart(bounds.start(), 0, new Accumulator(), new long[0], new long[0]);
+                start = new BlockStart(bounds.start(), 0, new Accumulator(), 0, new SequenceTable(List.of()));
             } else if (start == null && parent > 0) {
                 start = blocks.use(partition, parent, block -> blocks.roll(block, parent));
             }

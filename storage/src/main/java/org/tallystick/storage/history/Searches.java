@@ -47,13 +47,30 @@ public final class Searches {
                 batch -> headerOf(batch).timeMillis() >= timeMillis);
     }
 
+    public Optional<Long> heightOfCheckpoint(int partition, long timeMillis) {
+        if (timeMillis > memory.lastCheckpointMillis(partition)) {
+            return Optional.empty();
+        }
+        return find(partition, start -> start.lastCheckpointMillis() < timeMillis, batch -> {
+            BatchHeader header = headerOf(batch);
+            return header.sliceCount() == 0 && header.timeMillis() >= timeMillis;
+        });
+    }
+
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
         memory.catchUp();
-        return memory.publisher(partition, publisher)
-                .filter(known -> sequence >= 0 && sequence < known.nextSequence())
-                .flatMap(known -> sequence == known.nextSequence() - 1
-                        ? heightOfLatest(partition, known)
-                        : search(partition, publisher, known.row(), sequence));
+        Memory.Publisher known = memory.publisher(partition, publisher).orElse(null);
+        if (known == null) {
+            // The starts of the blocks from the ID's own time still have its row.
+            return publisher.isExpiredAt(memory.lastCheckpointMillis(partition))
+                    ? search(partition, publisher, sequence)
+                    : Optional.empty();
+        } else if (sequence < 0 || sequence >= known.nextSequence()) {
+            return Optional.empty();
+        }
+        return sequence == known.nextSequence() - 1
+                ? heightOfLatest(partition, known)
+                : search(partition, publisher, sequence);
     }
 
     public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
@@ -65,10 +82,11 @@ public final class Searches {
         return Optional.of(known.lastHeight()).filter(memory.bounds(partition)::holds);
     }
 
-    private Optional<Long> search(int partition, PublisherId publisher, int row, long sequence) {
+    private Optional<Long> search(int partition, PublisherId publisher, long sequence) {
         return find(
                 partition,
-                start -> start.nextSequence(row) <= sequence,
+                start -> !publisher.isExpiredAt(start.parent().timeMillis())
+                        && start.sequences().nextSequence(publisher.rowKey()) <= sequence,
                 batch -> ByteReader.decode(batch, Batch::read).slices().stream()
                         .map(Slice::header)
                         .anyMatch(slice -> slice.firstSequence() <= sequence

@@ -23,12 +23,12 @@ public final class JournalScanner {
 
     private final Disk disk;
     private final long salt;
-    private final PublisherNumbers publishers;
+    private final AppNumbers apps;
     private final NavigableMap<Integer, Long> sizes;
 
     /** @param publishers as of the frame before the one that is decoded */
-    public JournalScanner(Disk disk, Stamp stamp, PublisherNumbers publishers) throws IOException {
-        this.publishers = publishers;
+    public JournalScanner(Disk disk, Stamp stamp, AppNumbers apps) throws IOException {
+        this.apps = apps;
         this.disk = disk;
         this.salt = stamp.salt();
         this.sizes = Segments.sizes(disk);
@@ -108,7 +108,7 @@ public final class JournalScanner {
         FrameHeader header = frame.header;
         byte[] body = frame.body;
         var in = new ByteReader(body);
-        var codec = new RecordCodec(publishers);
+        var codec = new RecordCodec(apps);
         var records = new ArrayList<JournalRecord>();
         IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
         try {

@@ -30,7 +30,7 @@ public final class JournalWriter {
     private final Disk disk;
     private final long salt;
     private final StoreOptions options;
-    private final PublisherNumbers publishers;
+    private final AppNumbers apps;
     private final byte[] zeros;
     private final SegmentSupply supply;
     private final CRC32C checksum = new CRC32C();
@@ -44,13 +44,12 @@ public final class JournalWriter {
     private int writtenBytes;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
-    public JournalWriter(
-            Disk disk, Spares spares, Stamp stamp, StoreOptions options, PublisherNumbers publishers, FrameHeader last)
+    public JournalWriter(Disk disk, Spares spares, Stamp stamp, StoreOptions options, AppNumbers apps, FrameHeader last)
             throws IOException {
         this.disk = disk;
         this.salt = stamp.salt();
         this.options = options;
-        this.publishers = publishers;
+        this.apps = apps;
         this.zeros = new byte[Math.max(options.prewriteBytes() + options.blockBytes(), FrameHeader.BYTES)];
         this.sequence = last.sequence();
         this.segment = Segments.segmentOf(last.end());
@@ -112,7 +111,7 @@ public final class JournalWriter {
         int[] bounds = new int[records.size() + 1];
         bounds[0] = buffer.size();
         byte[] firstBlock = null;
-        var codec = new RecordCodec(publishers);
+        var codec = new RecordCodec(apps);
         for (int i = 0; i < records.size(); i++) {
             if (buffer.size() >= PIECE_BYTES) {
                 firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), options.blockBytes()) : firstBlock;

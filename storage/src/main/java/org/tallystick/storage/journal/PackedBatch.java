@@ -17,7 +17,7 @@ import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * A batch's record in the journal. Most batches hold one message, so what surrounds it is much of what a disk must take:
- * numbers are written short, and a known publisher by its number. Unpacking hashes nothing.
+ * numbers are written short, and a known app by its number. Unpacking hashes nothing.
  */
 public final class PackedBatch {
     static final int TYPE = 1;
@@ -32,19 +32,21 @@ public final class PackedBatch {
         return batchBytes + MOST_EXTRA_BYTES;
     }
 
-    static void write(ByteWriter out, Batch batch, PublisherNumbers publishers) {
+    static void write(ByteWriter out, Batch batch, AppNumbers apps) {
         int start = out.size();
         writeHeader(out.u8(TYPE), batch.header());
         int meant = 0;
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
-            int number = publishers.find(header.publisher());
+            int number = apps.find(header.publisher());
             VarLongs.write(out, number + 1L);
-            if (number == PublisherNumbers.UNKNOWN) {
+            if (number == AppNumbers.UNKNOWN) {
                 out.put(header.publisher());
             } else {
                 meant = mix(meant, header.publisher());
+                VarLongs.write(out, header.publisher().instance());
+                VarLongs.write(out, header.publisher().expiresAtMillis());
             }
             VarLongs.write(out, header.session());
             VarLongs.write(out, header.firstSequence());
@@ -72,15 +74,15 @@ public final class PackedBatch {
     }
 
     /** The batch, as it travels, from bytes that begin with its record. */
-    public static ByteBuffer unpack(byte[] record, int batchBytes, PublisherNumbers publishers) {
+    public static ByteBuffer unpack(byte[] record, int batchBytes, AppNumbers apps) {
         var out = new ByteWriter(batchBytes);
-        var _ = unpack(record, 0, record.length, publishers, out);
+        var _ = unpack(record, 0, record.length, apps, out);
         return ByteBuffer.wrap(out.array(), 0, out.size());
     }
 
     /** The length of the record that these bytes begin with, up to its checksum. */
-    public static int lengthOf(byte[] record, PublisherNumbers publishers) {
-        return unpack(record, 0, record.length, publishers, new ByteWriter()) - Checksums.BYTES;
+    public static int lengthOf(byte[] record, AppNumbers apps) {
+        return unpack(record, 0, record.length, apps, new ByteWriter()) - Checksums.BYTES;
     }
 
     /**
@@ -88,7 +90,7 @@ public final class PackedBatch {
      *
      * @throws MalformedException if it is not as it was packed. What went to {@code out} is then worthless
      */
-    public static int unpack(byte[] bytes, int from, int to, PublisherNumbers publishers, ByteWriter out) {
+    public static int unpack(byte[] bytes, int from, int to, AppNumbers apps, ByteWriter out) {
         var in = new ByteReader(bytes, from, to - from);
         int base = from - in.position();
         MalformedException.require(in.u8() == TYPE, "no batch lies there");
@@ -97,17 +99,22 @@ public final class PackedBatch {
         int meant = 0;
         for (int i = 0; i < header.sliceCount(); i++) {
             long number = VarLongs.read(in) - 1;
-            PublisherId publisher =
-                    number == PublisherNumbers.UNKNOWN ? PublisherId.read(in) : publishers.named(number);
-            meant = number == PublisherNumbers.UNKNOWN ? meant : mix(meant, publisher);
-            out.put(publisher).u32(header.partition()).i64(VarLongs.read(in)).i64(VarLongs.read(in));
+            if (number == AppNumbers.UNKNOWN) {
+                out.put(PublisherId.read(in));
+            } else {
+                PublisherId ofSameApp = apps.named(number);
+                meant = mix(meant, ofSameApp);
+                ofSameApp.writeApp(out);
+                out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
+            }
+            out.u32(header.partition()).i64(VarLongs.read(in)).i64(VarLongs.read(in));
             int rest = in.position();
             Authorship.skip(in);
             in.skip(in.u32());
             out.raw(bytes, base + rest, in.position() - rest);
         }
         if (header.sliceCount() == 0) {
-            out.raw(in.raw(Checkpoint.BYTES));
+            out.put(Checkpoint.read(in));
         }
         int checksum = Checksums.of(bytes, from, base + in.position() - from) ^ meant;
         MalformedException.require((in.u16() << 16 | in.u16()) == checksum, "the checksum is wrong");
@@ -132,10 +139,10 @@ public final class PackedBatch {
     }
 
     /**
-     * The checksum covers whom the numbers meant. A node that has lost part of its journal numbers publishers anew, and
+     * The checksum covers whom the numbers meant. A node that has lost part of its journal numbers apps anew, and
      * what it kept from before must then read as damaged.
      */
     private static int mix(int meant, PublisherId publisher) {
-        return 31 * meant + publisher.hashCode();
+        return 31 * meant + Long.hashCode(AppNumbers.hashOf(publisher));
     }
 }

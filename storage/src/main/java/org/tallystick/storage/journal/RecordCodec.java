@@ -34,21 +34,21 @@ public final class RecordCodec {
     private static final int PREPARED_LAST_HELD = 11;
     private static final int COMMITTED_LAST_LOCKED = 12;
 
-    private final PublisherNumbers publishers;
+    private final AppNumbers apps;
     private @Nullable Batch lastHeld;
     private @Nullable Bundle lastLocked;
 
     /** Commits come in the bundle's order, so the search for each goes on from the last. */
     private int nextLocked;
 
-    public RecordCodec(PublisherNumbers publishers) {
-        this.publishers = publishers;
+    public RecordCodec(AppNumbers apps) {
+        this.apps = apps;
     }
 
     public void write(ByteWriter out, JournalRecord record) {
         // The frequent kinds are outside the switch, which is slow until it has been fully compiled.
         if (record instanceof JournalRecord.Held(Batch batch)) {
-            PackedBatch.write(out, batch, publishers);
+            PackedBatch.write(out, batch, apps);
         } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
             writePrepared(out, leaf);
         } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
@@ -112,7 +112,7 @@ public final class RecordCodec {
         JournalRecord record = switch (type) {
             case PackedBatch.TYPE -> {
                 var batch = new ByteWriter();
-                in.skip(PackedBatch.unpack(body, start, body.length, publishers, batch) - in.position());
+                in.skip(PackedBatch.unpack(body, start, body.length, apps, batch) - in.position());
                 yield new JournalRecord.Held(
                         ByteReader.decode(ByteBuffer.wrap(batch.array(), 0, batch.size()), Batch::read));
             }

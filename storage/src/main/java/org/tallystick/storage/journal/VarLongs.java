@@ -40,25 +40,4 @@ public final class VarLongs {
         MalformedException.require(value >= 0 && value <= most, "a number is too large");
         return (int) value;
     }
-
-    public static void writeAll(ByteWriter out, long[] values) {
-        writeAll(out, values, values.length);
-    }
-
-    public static void writeAll(ByteWriter out, long[] values, int count) {
-        out.u32(count);
-        for (int i = 0; i < count; i++) {
-            write(out, values[i]);
-        }
-    }
-
-    public static long[] readAll(ByteReader in) {
-        int count = in.u32();
-        MalformedException.require(count <= in.remaining(), "the input ends too early");
-        long[] values = new long[count];
-        for (int i = 0; i < count; i++) {
-            values[i] = read(in);
-        }
-        return values;
-    }
 }

@@ -1,8 +1,6 @@
 package org.tallystick.storage.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
@@ -11,17 +9,23 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
-import org.tallystick.storage.journal.PublisherNumbers;
+import org.tallystick.storage.journal.VarLongs;
 
 /** What one partition's certified batches add up to, and those of them that the archive does not have yet. */
 final class CertifiedLog {
     /** Each block's start has a row for every publisher, so a large table needs large blocks to pay for it. */
-    private static final int BLOCK_BYTES_PER_PUBLISHER = 64;
+    private static final int BLOCK_BYTES_PER_PUBLISHER = 512;
+
+    /** The column for the height of each publisher's latest slice. It is 0 if that lies before a jump. */
+    static final int LAST_HEIGHT = SequenceTable.FIRST_EXTRA;
 
     /** Oldest first. */
     private final List<GrowingBlock> recent = new ArrayList<>(2);
@@ -43,16 +47,20 @@ final class CertifiedLog {
 
     record Image(LogBounds bounds, LogSummary summary, SequenceTable sequences) implements Encodable {
         static Image empty(ChainHead genesis) {
-            return new Image(LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable());
+            return new Image(LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable(List.of(), 1));
         }
 
-        static Image read(ByteReader in, int publishers) {
-            return new Image(LogBounds.read(in), LogSummary.read(in), SequenceTable.read(in, publishers));
+        static Image read(ByteReader in) {
+            var image = new Image(
+                    LogBounds.read(in), LogSummary.read(in), new SequenceTable(SequenceTable.readEntries(in), 1));
+            image.sequences.forEachRow(row -> image.sequences.set(row, LAST_HEIGHT, VarLongs.read(in)));
+            return image;
         }
 
         @Override
         public void write(ByteWriter out) {
             out.put(bounds).put(summary).put(sequences);
+            sequences.forEachRow(row -> VarLongs.write(out, sequences.get(row, LAST_HEIGHT)));
         }
     }
 
@@ -106,37 +114,35 @@ final class CertifiedLog {
                 open.close();
             }
             open = new GrowingBlock(
-                    sequences.blockStart(head, skippedTo, summary.history()),
-                    Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.rows()),
+                    new BlockStart(head, skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
+                    Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.size()),
                     certificate);
             recent.add(open);
         }
         open.add(chain, certificate, record);
     }
 
-    void append(Batch batch, PublisherNumbers publishers) {
+    void append(Batch batch, AppNumbers apps) {
         summary.add(batch);
         head = batch.head();
         height++;
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
-            sequences.put(publishers.assign(header.publisher()), header.session(), header.nextSequence(), height);
+            sequences.set(sequences.add(header), LAST_HEIGHT, height);
+            if (apps.find(header.publisher()) == AppNumbers.UNKNOWN) {
+                apps.assign(header.publisher());
+            }
         }
         if (batch.checkpoint() != null) {
+            sequences.add(batch);
             setBounds(bounds().after(batch));
         }
     }
 
-    void skipTo(LogStart start, PublisherNumbers publishers) {
+    void skipTo(LogStart start) {
         summary = LogSummary.at(start);
-        sequences = new SequenceTable();
-        // Sorted, so that the order of the rows follows from the height of the jump and not from the peer that was
-        // asked.
-        start.sequences().stream()
-                .sorted(Comparator.comparing(entry -> entry.publisher().encode(), Arrays::compare))
-                .forEachOrdered(entry ->
-                        sequences.put(publishers.assign(entry.publisher()), entry.session(), entry.nextSequence(), 0));
+        sequences = new SequenceTable(start.sequences(), 1);
         recent.clear();
         open = null;
         setBounds(LogBounds.at(start));

@@ -27,15 +27,15 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /** The sum of the frames applied so far. Callers hold {@link Memory}'s lock, except to read the volatile fields and a log's trim point. */
 final class JournalState {
-    final PublisherNumbers publishers = new PublisherNumbers();
+    final AppNumbers apps = new AppNumbers();
     final Map<Integer, PartitionState> partitions = new ConcurrentHashMap<>();
     final Catalog catalog;
     volatile long newestCheckpointMillis;
@@ -63,7 +63,7 @@ final class JournalState {
         hasAmnesia = image.header.hasAmnesia();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
         image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
-        image.publishers.forEach(publishers::assign);
+        image.apps.forEach(apps::assign);
         image.governance.forEach(this::govern);
         image.partitions.forEach(partition -> partitions.put(partition.partition(), new PartitionState(partition)));
     }
@@ -135,10 +135,10 @@ final class JournalState {
 
     private void certify(PartitionState partition, Batch batch) {
         if (batch.checkpoint() == null) {
-            partition.log.append(batch, publishers);
+            partition.log.append(batch, apps);
         } else {
             Snapshot startBefore = partition.log.summary().start();
-            partition.log.append(batch, publishers);
+            partition.log.append(batch, apps);
             newestCheckpointMillis =
                     Math.max(newestCheckpointMillis, batch.header().timeMillis());
             noteTrim(startBefore, partition);
@@ -153,7 +153,7 @@ final class JournalState {
         PartitionState partition = partition(id);
         if (start.snapshot().height() > partition.log.height() && id != Catalog.GOVERNANCE_PARTITION) {
             Snapshot startBefore = partition.log.summary().start();
-            partition.log.skipTo(start, publishers);
+            partition.log.skipTo(start);
             partition.dropSettled();
             noteTrim(startBefore, partition);
         }
@@ -209,7 +209,7 @@ final class JournalState {
         }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
-        return new TakenImage(header, publishers.all(), List.copyOf(governance), buffer, all, heights);
+        return new TakenImage(header, apps.all(), List.copyOf(governance), buffer, all, heights);
     }
 
     private List<PartitionState> inOrder() {
@@ -224,8 +224,6 @@ final class JournalState {
                 hasAmnesia,
                 List.copyOf(witnessed.values()),
                 List.copyOf(governance),
-                inOrder().stream()
-                        .map(partition -> partition.recovered(publishers))
-                        .toList());
+                inOrder().stream().map(PartitionState::recovered).toList());
     }
 }

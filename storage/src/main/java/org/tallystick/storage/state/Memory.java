@@ -9,11 +9,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.archive.Arrival;
@@ -21,9 +21,9 @@ import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.JournalSpan;
 import org.tallystick.storage.archive.TrimPoints;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -54,11 +54,11 @@ public final class Memory implements TrimPoints {
     private long journalBytes;
 
     /** Where a publisher stands in a partition. */
-    public record Publisher(int row, long nextSequence, long lastHeight) {}
+    public record Publisher(long nextSequence, long lastHeight) {}
 
     public Memory(Disk disk, Roster roster, int blockBytes, StateImage image) {
         state = new JournalState(roster, blockBytes, image);
-        records = new RecordReader(disk, state.publishers);
+        records = new RecordReader(disk, state.apps);
         saved = image.lastFrame();
     }
 
@@ -108,8 +108,8 @@ public final class Memory implements TrimPoints {
         }
     }
 
-    public PublisherNumbers publisherNumbers() {
-        return state.publishers;
+    public AppNumbers appNumbers() {
+        return state.apps;
     }
 
     /** The journal is not needed up to the end of this frame. */
@@ -206,28 +206,17 @@ public final class Memory implements TrimPoints {
     public Optional<Publisher> publisher(int partition, PublisherId publisher) {
         return locked(() -> {
             SequenceTable table = partitionOf(partition).log.sequences();
-            int row = table.rowOf(state.publishers.find(publisher));
-            return row < 0
+            int row = table.find(publisher.rowKey());
+            return row == SequenceTable.NONE
                     ? Optional.empty()
-                    : Optional.of(new Publisher(row, table.stateAt(row).nextSequence(), table.lastHeightAt(row)));
+                    : Optional.of(new Publisher(
+                            table.get(row, SequenceTable.NEXT), table.get(row, CertifiedLog.LAST_HEIGHT)));
         });
     }
 
-    /** In the order of their rows. */
-    public List<PublisherId> publishers(int partition) {
-        return locked(() -> {
-            SequenceTable table = partitionOf(partition).log.sequences();
-            return IntStream.range(0, table.rows())
-                    .mapToObj(row -> state.publishers.named(table.publisherAt(row)))
-                    .toList();
-        });
-    }
-
-    @Override
-    public Optional<List<PublisherId>> publishersSince(int partition, long skippedTo) {
-        return locked(() -> partitionOf(partition).log.bounds().skippedTo() == skippedTo
-                ? Optional.of(publishers(partition))
-                : Optional.empty());
+    public long lastCheckpointMillis(int partition) {
+        catchUp();
+        return locked(() -> partitionOf(partition).log.summary().lastCheckpointMillis());
     }
 
     public Retention retention(int partition) {

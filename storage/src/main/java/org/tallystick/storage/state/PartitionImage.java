@@ -28,7 +28,7 @@ record PartitionImage(
         return log.bounds().head().partition();
     }
 
-    static PartitionImage read(ByteReader in, int publishers) {
+    static PartitionImage read(ByteReader in) {
         return new PartitionImage(
                 in.i64(),
                 in.i64(),
@@ -36,7 +36,7 @@ record PartitionImage(
                 in.optional(Leaf::read),
                 in.optional(_ -> new LockProof(QuorumProof.read(in))),
                 in.list(Integer.MAX_VALUE, Batch::read),
-                CertifiedLog.Image.read(in, publishers));
+                CertifiedLog.Image.read(in));
     }
 
     @Override

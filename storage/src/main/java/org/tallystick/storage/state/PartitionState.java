@@ -4,19 +4,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
-import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.storage.journal.PublisherNumbers;
 
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {
@@ -167,12 +163,7 @@ final class PartitionState {
                 view, askedView, prepared.get(), committed.get(), lock, heldBatches(), log.takeImage(toArchive));
     }
 
-    RecoveredPartition recovered(PublisherNumbers publishers) {
-        SequenceTable table = log.sequences();
-        Map<PublisherId, SequenceState> sequences = LinkedHashMap.newLinkedHashMap(table.rows());
-        for (int row = 0; row < table.rows(); row++) {
-            sequences.put(publishers.named(table.publisherAt(row)), table.stateAt(row));
-        }
+    RecoveredPartition recovered() {
         ChainHead head = log.head();
         boolean isEmpty = head.height() == 0;
         return new RecoveredPartition(
@@ -180,7 +171,7 @@ final class PartitionState {
                 view,
                 askedView,
                 isEmpty ? null : head,
-                sequences,
+                new SequenceTable(log.sequences().entries()),
                 heldBatches(),
                 prepared.get(),
                 committed.get(),

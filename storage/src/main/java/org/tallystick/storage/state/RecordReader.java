@@ -14,9 +14,9 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.archive.Piece;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
 
@@ -25,19 +25,19 @@ final class RecordReader {
     private static final int CACHED_PROOFS = 64;
 
     private final Disk disk;
-    private final PublisherNumbers publishers;
+    private final AppNumbers apps;
 
     /** A reader of many partitions meets the same bundles again, and decoding one hashes all its leaves. */
     private final LinkedHashMap<Extent, JournalRecord> proofs = new LinkedHashMap<>(16, 0.75f, true);
 
-    RecordReader(Disk disk, PublisherNumbers publishers) {
+    RecordReader(Disk disk, AppNumbers apps) {
         this.disk = disk;
-        this.publishers = publishers;
+        this.apps = apps;
     }
 
     ByteBuffer batch(long position, int batchBytes, int partition, long height) throws IOException {
         try {
-            ByteBuffer batch = PackedBatch.unpack(recordAt(position, batchBytes), batchBytes, publishers);
+            ByteBuffer batch = PackedBatch.unpack(recordAt(position, batchBytes), batchBytes, apps);
             Piece.requireBatch(batch, partition, height);
             return batch;
         } catch (MalformedException e) {
@@ -49,7 +49,7 @@ final class RecordReader {
         return new BatchLocation(
                 Segments.fileOf(position),
                 Segments.offsetOf(position),
-                PackedBatch.lengthOf(recordAt(position, batchBytes), publishers));
+                PackedBatch.lengthOf(recordAt(position, batchBytes), apps));
     }
 
     private byte[] recordAt(long position, int batchBytes) throws IOException {

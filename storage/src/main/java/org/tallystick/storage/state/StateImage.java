@@ -16,7 +16,7 @@ public final class StateImage {
             new StateImage(new Header(FrameHeader.NONE, 0, false, 0, List.of()), List.of(), List.of(), List.of());
 
     final Header header;
-    final List<PublisherId> publishers;
+    final List<PublisherId> apps;
     final List<Batch> governance;
     final List<PartitionImage> partitions;
 
@@ -46,9 +46,9 @@ public final class StateImage {
         }
     }
 
-    StateImage(Header header, List<PublisherId> publishers, List<Batch> governance, List<PartitionImage> partitions) {
+    StateImage(Header header, List<PublisherId> apps, List<Batch> governance, List<PartitionImage> partitions) {
         this.header = header;
-        this.publishers = publishers;
+        this.apps = apps;
         this.governance = governance;
         this.partitions = partitions;
     }
@@ -59,11 +59,11 @@ public final class StateImage {
 
     static StateImage read(ByteReader in) {
         Header header = Header.read(in);
-        List<PublisherId> publishers = in.list(Integer.MAX_VALUE, PublisherId::read);
+        List<PublisherId> apps = in.list(Integer.MAX_VALUE, PublisherId::read);
         return new StateImage(
                 header,
-                publishers,
+                apps,
                 in.list(Integer.MAX_VALUE, Batch::read),
-                in.list(Integer.MAX_VALUE, _ -> PartitionImage.read(in, publishers.size())));
+                in.list(Integer.MAX_VALUE, PartitionImage::read));
     }
 }

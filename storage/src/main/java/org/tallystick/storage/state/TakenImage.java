@@ -12,7 +12,7 @@ import org.tallystick.storage.journal.FrameHeader;
 /** A {@link StateImage} on its way to the disk. */
 final class TakenImage {
     private final StateImage.Header header;
-    private final List<PublisherId> publishers;
+    private final List<PublisherId> apps;
     private final List<Batch> governance;
     private final ByteWriter encodedPartitions;
     private final List<PartitionState> partitions;
@@ -21,13 +21,13 @@ final class TakenImage {
     /** @param heights of the partitions' logs when it was taken */
     TakenImage(
             StateImage.Header header,
-            List<PublisherId> publishers,
+            List<PublisherId> apps,
             List<Batch> governance,
             ByteWriter encodedPartitions,
             List<PartitionState> partitions,
             long[] heights) {
         this.header = header;
-        this.publishers = publishers;
+        this.apps = apps;
         this.governance = governance;
         this.encodedPartitions = encodedPartitions;
         this.partitions = partitions;
@@ -40,7 +40,7 @@ final class TakenImage {
 
     void writeTo(SealedFile file) throws IOException {
         file.appendToFooter(header);
-        for (List<? extends Encodable> list : List.of(publishers, governance)) {
+        for (List<? extends Encodable> list : List.of(apps, governance)) {
             file.appendToFooter(out -> out.u32(list.size()));
             for (Encodable item : list) {
                 file.appendToFooter(item);

@@ -12,14 +12,22 @@ import org.tallystick.bench.broker.Publisher;
 import org.tallystick.bench.broker.Subscriber;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.node.local.ExchangeFolder;
@@ -68,6 +76,43 @@ final class TallystickClients implements Clients {
             sharePartitions += topic.partitions();
         }
         createTopics(share, member % exchange.size());
+        raiseBudgets();
+    }
+
+    /** As the members would: they vote for more publisher IDs in the topics whose publishers may not fit the usual budget. */
+    private void raiseBudgets() throws IOException, InterruptedException {
+        // Homes are drawn at random, so in a small topic one member may have all the publishers. In a large one it has
+        // about its share.
+        List<Change> changes = options.topics().stream()
+                .filter(topic -> topic.publishers() > PublisherRules.LEAST_USUAL_BUDGET)
+                .<Change>map(topic ->
+                        new SetPublisherBudget(topic.name(), Math.min(topic.publishers(), Limits.MAX_ROWS_PER_MEMBER)))
+                .toList();
+        for (int from = 0; from < changes.size(); from += Motion.MAX_CHANGES) {
+            enact(changes.subList(from, Math.min(changes.size(), from + Motion.MAX_CHANGES)));
+        }
+    }
+
+    private void enact(List<Change> changes) throws IOException, InterruptedException {
+        try (TallyClient client = connect(new Identity(Courier.NAME, 0), clientOptions)) {
+            Decision decision = client.governance()
+                    .propose(
+                            exchange.authority(0),
+                            "Room for the workload's publishers",
+                            Governance.USUAL_VALIDITY,
+                            changes)
+                    .get();
+            for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
+                decision = client.governance()
+                        .vote(exchange.authority(member), decision.motion().digest(), true)
+                        .get();
+            }
+            if (decision.state() != Decision.State.ENACTED) {
+                throw new IOException("The budgets of publisher IDs could not be raised: " + decision);
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("The budgets of publisher IDs could not be raised: " + e.getCause(), e);
+        }
     }
 
     private void createTopics(List<TopicSpec> topics, int owner) throws IOException, InterruptedException {
@@ -111,8 +156,11 @@ final class TallystickClients implements Clients {
     @Override
     public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         TallyClient client = connect(identity, clientOptions);
+        // A named ID, because workloads send messages again under their sequence numbers.
         var publisher = new TallystickPublisher(
-                client.newPublisher(PublisherOptions.DEFAULT.withBufferBytes(options.publisherBufferBytes())), topic);
+                client.newPublisher(
+                        PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
+                topic);
         return client.topic(topic.name()).thenApply(_ -> publisher);
     }
 

@@ -1,0 +1,41 @@
+package org.tallystick.client.engine;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.AppId;
+
+/** The ID that one publisher's new messages go under. Each partition moves on to it by itself: see {@link Lane}. */
+final class PublisherIds {
+    private final Context context;
+
+    /** 0 if the application has chosen the ID. */
+    private final long lifeMillis;
+
+    private @Nullable PublisherId current;
+
+    PublisherIds(Context context, PublisherOptions.Ids choice) {
+        this.context = context;
+        lifeMillis = choice instanceof PublisherOptions.RenewedIds renewed
+                ? renewed.life().toMillis()
+                : 0;
+        current = choice instanceof PublisherOptions.FixedId fixed ? fixed.of(app()) : null;
+    }
+
+    private AppId app() {
+        return context.identity.credential().app();
+    }
+
+    boolean areRenewed() {
+        return lifeMillis > 0;
+    }
+
+    /** Renews at half the life, which leaves the other half for the messages that are still on their way. */
+    PublisherId current() {
+        if (current == null || (areRenewed() && current.isExpiredAt(context.wallMillis + lifeMillis / 2))) {
+            current = new PublisherId(
+                    app(), context.random.nextLong(PublisherId.INSTANCES), context.wallMillis + lifeMillis);
+        }
+        return current;
+    }
+}

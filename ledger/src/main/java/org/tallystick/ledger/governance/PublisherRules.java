@@ -1,0 +1,132 @@
+package org.tallystick.ledger.governance;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.roster.Group;
+
+/**
+ * What the governance log says about publisher IDs: which ones it has ended for ever, and how many a partition remembers.
+ *
+ * <p>An ID ends for its seat, whoever holds that later. Its rows are removed, so a successor that could issue the same
+ * credential again could otherwise have the old slices logged a second time.
+ */
+public final class PublisherRules {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** Each member's budget in a partition, unless a quorum has set another, lies between these. */
+    public static final int LEAST_USUAL_BUDGET = 64;
+
+    public static final int MOST_USUAL_BUDGET = 1024;
+
+    /** A small exchange has memory to spare, so its topics get this many rows, divided by the number of partitions so far. */
+    private static final int SPARE_ROWS = 32 * MOST_USUAL_BUDGET;
+
+    /** By the names in {@link RowKey}. A hash table bears keys that are numbers, even if a liar makes them collide. */
+    private final Map<Long, Endings> byName = new HashMap<>();
+
+    private final Endings[] bySeat = new Endings[Group.MAX_SIZE];
+
+    /** By topic and then height. */
+    private final Map<String, NavigableMap<Long, Integer>> budgets = new HashMap<>();
+
+    private static final class Endings {
+        private record Run(long lastInstance, long height) {}
+
+        long lastHeight;
+        long wholeNameAt = NEVER;
+        final Map<Long, Long> bySigner = new HashMap<>();
+
+        /** Runs of retired instances that do not overlap, by their first. */
+        final NavigableMap<Long, Run> retired = new TreeMap<>();
+
+        long heightOf(RowKey key) {
+            long revokedAt = Math.min(wholeNameAt, bySigner.getOrDefault(key.signer(), NEVER));
+            Map.Entry<Long, Run> run = key.isNamed() ? retired.floorEntry(key.instance()) : null;
+            return run != null && key.instance() <= run.getValue().lastInstance()
+                    ? Math.min(revokedAt, run.getValue().height())
+                    : revokedAt;
+        }
+
+        /** Fills the gaps between earlier runs, which keep their heights. */
+        void retire(long first, long last, long height) {
+            for (long next = first; next <= last; ) {
+                Map.Entry<Long, Run> before = retired.floorEntry(next);
+                if (before == null || before.getValue().lastInstance() < next) {
+                    Long after = retired.higherKey(next);
+                    retired.put(next, new Run(after == null ? last : Math.min(last, after - 1), height));
+                } else {
+                    next = before.getValue().lastInstance() + 1;
+                }
+            }
+        }
+    }
+
+    PublisherRules() {
+        Arrays.setAll(bySeat, member -> new Endings());
+    }
+
+    /** The governance height from which every partition refuses the ID, or {@link #NEVER}. */
+    public long endedAt(RowKey key) {
+        if (key.member() >= bySeat.length || bySeat[key.member()].lastHeight == 0) {
+            return NEVER;
+        }
+        Endings ofName = byName.get(key.name());
+        return Math.min(bySeat[key.member()].heightOf(key), ofName == null ? NEVER : ofName.heightOf(key));
+    }
+
+    /** The last height that ended any of the seat's IDs, or 0. */
+    public long lastEndingOf(int member) {
+        return bySeat[member].lastHeight;
+    }
+
+    /**
+     * How many rows each member's apps may have in each of the topic's partitions.
+     *
+     * @param topic null for the governance log
+     */
+    public int budget(@Nullable Topic topic, long height) {
+        if (topic == null) {
+            return MOST_USUAL_BUDGET;
+        }
+        NavigableMap<Long, Integer> agreed = budgets.get(topic.name());
+        Map.Entry<Long, Integer> inForce = agreed == null ? null : agreed.floorEntry(height);
+        int lastPartition = topic.firstPartition() + topic.partitionCount() - 1;
+        return inForce != null
+                ? inForce.getValue()
+                : Math.max(LEAST_USUAL_BUDGET, Math.min(MOST_USUAL_BUDGET, SPARE_ROWS / lastPartition));
+    }
+
+    /** One credential gets half, so that a stolen app leaves room for its member's others. */
+    public static int budgetOfOneApp(int budget) {
+        return budget / 2;
+    }
+
+    void setBudget(String topic, int budget, long height) {
+        budgets.computeIfAbsent(topic, any -> new TreeMap<>()).put(height, budget);
+    }
+
+    void add(Revoke revoke, int member, long height) {
+        Endings endings = endingsOf(member, revoke.app(), height);
+        if (revoke.key() == null) {
+            endings.wholeNameAt = Math.min(endings.wholeNameAt, height);
+        } else {
+            endings.bySigner.putIfAbsent(RowKey.signerOf(revoke.key()), height);
+        }
+    }
+
+    void add(RetirePublishers retire, int member, long height) {
+        endingsOf(member, retire.app(), height).retire(retire.firstInstance(), retire.lastInstance(), height);
+    }
+
+    private Endings endingsOf(int member, String app, long height) {
+        bySeat[member].lastHeight = height;
+        return app.equals(RetirePublishers.EVERY_APP)
+                ? bySeat[member]
+                : byName.computeIfAbsent(RowKey.nameOf(member, app), any -> new Endings());
+    }
+}

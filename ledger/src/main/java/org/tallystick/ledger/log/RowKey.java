@@ -1,0 +1,61 @@
+package org.tallystick.ledger.log;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.crypto.VerifyingKey;
+
+/**
+ * Stands for a publisher ID in a {@link SequenceTable}. It has a fixed size, so an app cannot make its rows costly by having a
+ * long name, and it holds all that decides when the ID ends.
+ *
+ * <p>The hashes are short, but the seat is here as it is, so no member can make a key collide with another member's. Within
+ * a member, two IDs with one key would share one run of numbers and end together, which logs nothing twice.
+ *
+ * @param name the app's seat in the top byte, and then the start of the hash of its name
+ * @param signer the start of the hash of its signing key
+ * @param ending the ID's expiry, or for a named ID the complement of its instance, which is negative
+ * @param fingerprint the start of the hash of the whole ID
+ */
+public record RowKey(long name, long signer, long ending, long fingerprint) implements Encodable {
+    static final int WORDS = 4;
+
+    private static final int SEAT_SHIFT = Long.SIZE - Byte.SIZE;
+
+    public static long nameOf(int member, String app) {
+        long hash = Sha256.hash(Sha256.Domain.TREE_LEAF, out -> out.string(app)).a();
+        return (long) member << SEAT_SHIFT | hash >>> Byte.SIZE;
+    }
+
+    public static long signerOf(VerifyingKey key) {
+        return Sha256.hash(Sha256.Domain.TREE_LEAF, key).a();
+    }
+
+    public int member() {
+        return (int) (name >>> SEAT_SHIFT);
+    }
+
+    public boolean isNamed() {
+        return ending < 0;
+    }
+
+    /** Call it only for a named ID. */
+    public long instance() {
+        return ~ending;
+    }
+
+    /** {@link Long#MAX_VALUE} for a named ID. */
+    public long expiresAtMillis() {
+        return isNamed() ? Long.MAX_VALUE : ending;
+    }
+
+    public static RowKey read(ByteReader in) {
+        return new RowKey(in.i64(), in.i64(), in.i64(), in.i64());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.i64(name).i64(signer).i64(ending).i64(fingerprint);
+    }
+}
