@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -42,6 +43,7 @@ class UntaggedSlicesTest {
     @ValueSource(booleans = {false, true})
     void aLyingHomesFloodPassesALeaderAFewSlicesAtATimeAndGetsNobodyBlamed(boolean isShownToAll) {
         group.createPartitions(2);
+        group.enact(new SetPublisherBudget("topic", 2 * FLOOD_SLICES));
         int[] mostUnderWay = {0};
         int[] proposed = {0};
         MemoryGroup.Host leader = group.hosts.get(LEADER);

@@ -49,7 +49,7 @@ final class WireExaminer implements ConnectionHandler, AutoCloseable {
         this.self = org.tallystick.transport.Identity.ofApp(
                 app.roster(), app.credential(), app.keys().signing());
         this.node = new Peer.Node(0, member);
-        this.publisher = new PublisherId(app.credential().app(), PublisherOptions.DEFAULT.instance());
+        this.publisher = new PublisherId(app.credential().app(), 0);
         ends.forEach((partition, end) -> acknowledged.put(trial.idOf(partition), end));
         this.partitions = List.copyOf(acknowledged.keySet());
         connect();

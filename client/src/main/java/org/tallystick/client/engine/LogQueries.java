@@ -155,7 +155,10 @@ public final class LogQueries {
 
     /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
     public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
-        var publisher = new PublisherId(context.identity.credential().app(), instance);
+        return lastOf(name, new PublisherId(context.identity.credential().app(), instance));
+    }
+
+    private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
         return in(name, place -> {
             var latest = new LatestSlice(publisher, place.partition);
             return survey(place, latest).thenCompose(answers -> {
@@ -187,7 +190,7 @@ public final class LogQueries {
             TopicPartition name, PublisherEngine publisher, Content ifNone) {
         return in(
                 name,
-                place -> lastOf(name, publisher.id().instance())
+                place -> lastOf(name, publisher.id())
                         .thenCompose(last -> new TakeOver(place, publisher, ifNone)
                                 .attempt(
                                         last,

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.log.RowRemoval;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -133,9 +134,13 @@ final class CertifiedLog {
 
     /** Appends a checkpoint whose trim point is at this height. */
     CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
+        return checkpoint(partition, trimHeight, timeMillis, RowRemoval.NONE);
+    }
+
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
         int height = of(partition).size();
         var checkpoint =
-                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT);
+                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
                 roster.group(0).quorum());

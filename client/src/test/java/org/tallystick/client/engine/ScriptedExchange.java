@@ -108,7 +108,7 @@ final class ScriptedExchange {
         }
 
         PublisherEngine publisher() {
-            return engine.newPublisher(PublisherOptions.DEFAULT);
+            return engine.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         }
 
         SubscriberEngine subscriber() {

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.app;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class AppProcess {
     private final ClientEngine engine;
     private final List<ClientConnection> connections = new ArrayList<>();
     private boolean isAlive = true;
+    private Predicate<ToClient> isLost = _ -> false;
 
     public AppProcess(Stage stage, Founders.App app, ClientOptions options) {
         this.stage = stage;
@@ -129,7 +131,9 @@ public final class AppProcess {
                 new ClientConnection(stage.group(group), app.credential().app(), rosters, member, new Receiver() {
                     @Override
                     public void onMessage(ToClient message) {
-                        use(_ -> receiver.onMessage(message));
+                        if (!isLost.test(message)) {
+                            use(_ -> receiver.onMessage(message));
+                        }
                     }
 
                     @Override
@@ -153,6 +157,11 @@ public final class AppProcess {
                 .filter(connection -> !connection.isClosed())
                 .map(ClientConnection::group)
                 .collect(Collectors.toSet());
+    }
+
+    /** From now on it hears no such answers, from any member. */
+    public void loseAnswers(Predicate<ToClient> which) {
+        isLost = which;
     }
 
     /** Breaks or stalls some of its connections. */

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.invariant;
 
+import org.tallystick.ledger.roster.AppId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,8 @@ import org.tallystick.simulator.world.World;
 public final class AppAudit {
     private record Sent(long number, long atMicros) {}
 
-    private record Lane(PublisherId publisher, int partition) {}
+    /** By app, so that the order is checked across the IDs that its publisher goes through. */
+    private record Lane(AppId app, int partition) {}
 
     /** One offset of the log. */
     private record Logged(byte[] record, PublisherId publisher, long sequence, Batch batch) {
@@ -42,7 +44,7 @@ public final class AppAudit {
     private final Chronicle chronicle;
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
-    private final Set<PublisherId> honestPublishers = new HashSet<>();
+    private final Set<AppId> honestApps = new HashSet<>();
     private final Set<String> logged = new HashSet<>();
     private final Set<String> disowned = new HashSet<>();
     private final Map<Lane, Long> lastNumber = new HashMap<>();
@@ -56,7 +58,7 @@ public final class AppAudit {
     }
 
     public void onSent(PublisherId publisher, String text) {
-        honestPublishers.add(publisher);
+        honestApps.add(publisher.app());
         sent.putIfAbsent(text, new Sent(sent.size(), world.nowMicros()));
     }
 
@@ -71,8 +73,8 @@ public final class AppAudit {
             long sequence = slice.header().firstSequence();
             for (byte[] record : slice.records().toList()) {
                 log.add(new Logged(record, publisher, sequence++, batch));
-                if (honestPublishers.contains(publisher) && batch.partition() != Catalog.GOVERNANCE_PARTITION) {
-                    checkLogged(new Lane(publisher, batch.partition()), textOf(record));
+                if (honestApps.contains(publisher.app()) && batch.partition() != Catalog.GOVERNANCE_PARTITION) {
+                    checkLogged(new Lane(publisher.app(), batch.partition()), textOf(record));
                 }
             }
         }
@@ -167,7 +169,7 @@ public final class AppAudit {
         Invariant.P1_RECEIPT_IS_TRUE.require(
                 logs.getOrDefault(partition, List.of()).stream()
                         .limit(chronicle.trimmedOffsets(partition))
-                        .anyMatch(entry -> honestPublishers.contains(entry.publisher)
+                        .anyMatch(entry -> honestApps.contains(entry.publisher.app())
                                 && textOf(entry.record).equals(text)),
                 () -> "'" + text + "' is said to have expired");
         world.coverage().count(Milestone.RECEIPT_EXPIRED);

@@ -1,5 +1,10 @@
 package org.tallystick.simulator.lie;
 
+import java.util.stream.Stream;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.proof.FinalSequenceProof;
+import org.tallystick.ledger.log.MemberRows;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,19 +80,34 @@ final class RetentionLies implements Tactics {
         long time = batch.header().timeMillis();
         Snapshot here = real.here();
         if (!real.start().equals(here) && liar.tells(Lie.EARLY_TRIM)) {
-            return Forger.checkpoint(batch, time, new Checkpoint(here, here, real.retention()));
+            return Forger.checkpoint(batch, time, new Checkpoint(here, here, real.retention(), real.removal()));
         }
         if (liar.tells(Lie.CHECKPOINT_FROM_THE_FUTURE)) {
             return Forger.checkpoint(
                     batch,
                     time + Forger.YEAR_MILLIS,
-                    new Checkpoint(here, trimAfterAYear(batch, real), real.retention()));
+                    new Checkpoint(here, trimAfterAYear(batch, real), real.retention(), removalAfterAYear(batch)));
         }
         if (liar.tells(Lie.CHECKPOINT_FORGETS_PUBLISHERS)) {
             var blank = new Snapshot(here.head(), here.totalBytes(), here.historyRoot(), 0, Accumulator.EMPTY_ROOT);
-            return Forger.checkpoint(batch, time, new Checkpoint(blank, real.start(), real.retention()));
+            return Forger.checkpoint(batch, time, new Checkpoint(blank, real.start(), real.retention(), real.removal()));
+        }
+        if (here.publishers() > 0 && liar.tells(Lie.CHECKPOINT_REMOVES_OTHER_ROWS)) {
+            var rows = (BitSet) real.removal().rows().clone();
+            rows.flip(gang.dice.nextInt(here.publishers()));
+            return Forger.checkpoint(
+                    batch, time, new Checkpoint(here, real.start(), real.retention(), real.removal().with(rows)));
         }
         return batch;
+    }
+
+    private RowRemoval removalAfterAYear(Batch batch) {
+        return gang.chronicle.log(batch.partition()).reversed().stream()
+                .flatMap(earlier -> Stream.ofNullable(earlier.checkpoint()))
+                .findFirst()
+                .map(Checkpoint::removal)
+                .orElse(RowRemoval.NONE)
+                .next(batch.header().timeMillis() + Forger.YEAR_MILLIS);
     }
 
     /** What an honest replica would trim if the date were true: all that the last checkpoint of new records covered. */
@@ -127,6 +147,11 @@ final class RetentionLies implements Tactics {
                         SequenceEntry entry = real.entry();
                         var further = new SequenceEntry(entry.key(), entry.session(), entry.nextSequence() + 100);
                         yield new ToClient.Expired(new SequenceProof(further, real.rows(), real.trim()));
+                    }
+                    case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real)
+                    when real != null && liar.tells(Lie.FALSE_FINAL_SEQUENCE) -> {
+                        var none = new MemberRows(real.rows().hashes(), List.of());
+                        yield new ToClient.FinalSequence(id, partition, new FinalSequenceProof(none, real.checkpoint()));
                     }
                     default -> answer;
                 });

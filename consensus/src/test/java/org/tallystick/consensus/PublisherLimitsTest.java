@@ -1,0 +1,80 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Submission;
+
+/** Voters, and not only an honest leader, hold publisher IDs to their lives and their budgets. */
+class PublisherLimitsTest {
+    private static final long SECOND = 1_000_000;
+    private static final int LIAR = 1;
+
+    private final MemoryGroup group = new MemoryGroup(4);
+    private final MemoryGroup.Host honest = group.hosts.getFirst();
+
+    @Test
+    void aBatchIsPreparedOnlyWithinTheLifeOfItsIds() {
+        group.createPartitions(16);
+        long life = Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
+
+        assertThat(isPrepared(1, expiringIn(1, 0))).isFalse();
+        assertThat(isPrepared(5, expiringIn(5, 1))).isTrue();
+        assertThat(isPrepared(9, expiringIn(9, life))).isTrue();
+        assertThat(isPrepared(13, expiringIn(13, life + 1))).isFalse();
+    }
+
+    @Test
+    void inALargeExchangeOneAppGetsThirtyTwoIdsInAPartition() {
+        group.createPartitions(600);
+        int budget = PublisherRules.LEAST_USUAL_BUDGET / 2;
+
+        assertThat(isPrepared(1, group.firstSlices(LIAR, 1, IntStream.range(0, budget), new byte[1]))).isTrue();
+        assertThat(isPrepared(5, group.firstSlices(LIAR, 5, IntStream.rangeClosed(0, budget), new byte[1]))).isFalse();
+    }
+
+    @Test
+    void slicesThatExpireOnTheirWayToTheLeaderGetNobodyBlamed() {
+        group.createPartitions(4);
+        int partition = 2;
+        long now = group.wallMillis();
+        List<Submission> slices = group.expiringSlices(LIAR, partition, LongStream.of(now + 1));
+
+        List.of(0, 3).forEach(member -> group.hosts.get(LIAR).deliver(member, new Relay(slices, true)));
+        group.runFor(10 * SECOND);
+
+        assertThat(honest.height(partition)).isZero();
+        assertThat(honest.replica.status().leaderChanges()).isZero();
+    }
+
+    private List<Submission> expiringIn(int partition, long millis) {
+        return group.expiringSlices(LIAR, partition, LongStream.of(group.wallMillis() + millis));
+    }
+
+    /** The liar, which leads the partition, proposes them as its first batch. */
+    private boolean isPrepared(int partition, List<Submission> slices) {
+        Batch batch = Batch.after(
+                ChainHead.genesis(group.roster.exchange(), partition),
+                0,
+                0,
+                group.wallMillis(),
+                honest.height(0),
+                slices.stream().map(Submission::slice).toList());
+        long heldBefore = honest.heldBytes;
+        group.hosts
+                .get(LIAR)
+                .deliver(0, new Proposal(List.of(
+                        new Proposal.Entry(0, batch, slices.stream().map(Submission::admission).toList()))));
+        group.runFor(SECOND / 10);
+        return honest.heldBytes > heldBefore;
+    }
+}
