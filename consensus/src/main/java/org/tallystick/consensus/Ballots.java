@@ -35,6 +35,7 @@ final class Ballots {
 
     long remindedAt = Context.NEVER;
     long queriedAt = Context.NEVER;
+    long lockShownAt = Context.NEVER;
 
     Ballots(int members) {
         asks = new Ask[members];

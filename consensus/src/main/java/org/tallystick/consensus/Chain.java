@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
@@ -46,15 +47,13 @@ final class Chain {
             Retention retention,
             ChainHead certified,
             LogSummary summary,
-            Map<PublisherId, SequenceState> sequences,
-            List<Batch> held) {
+            Map<PublisherId, SequenceState> sequences) {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
         this.sequences = new Sequences(context, certified.partition(), sequences);
         this.certified = certified;
         onHeadMoved();
-        held.forEach(this::hold);
     }
 
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
@@ -170,9 +169,59 @@ final class Chain {
                 : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
     }
 
-    /** Holds a batch that no leader is charged for. Returns false if it was held already. */
-    boolean hold(Batch batch) {
-        return !backs(batch) && strays().add(batch, Custody.NOBODY);
+    /** Holds a batch without backing it. Returns false if it was held already. */
+    boolean hold(Batch batch, int onTheWordOf) {
+        boolean isNew = !backs(batch) && strays().add(batch, onTheWordOf);
+        if (isNew) {
+            context.custody.charge(onTheWordOf, batch);
+        }
+        return isNew;
+    }
+
+    boolean holdsUncertified() {
+        return !backed.isEmpty() || strays != null;
+    }
+
+    /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
+    void addHeldLine(long height, Digest hash, Set<Digest> line) {
+        for (Batch batch = heldAt(height, hash); batch != null; batch = heldParentOf(batch)) {
+            line.add(batch.hash());
+        }
+    }
+
+    /** Stops backing the batches that are not in {@code line}. They stay held. Returns true if there were any. */
+    boolean backNoMoreThan(Set<Digest> line) {
+        List<Batch> kept = backed.stream()
+                .map(Link::batch)
+                .takeWhile(batch -> line.contains(batch.hash()))
+                .toList();
+        boolean isShorter = kept.size() < backed.size();
+        if (isShorter) {
+            backOnly(kept);
+        }
+        return isShorter;
+    }
+
+    /** Charges {@code leader} for the backed batches that are not in {@code line}. */
+    void chargeBackedBeyond(Set<Digest> line, int leader) {
+        for (int i = 0; i < backed.size(); i++) {
+            Link link = backed.get(i);
+            if (!line.contains(link.batch().hash())) {
+                context.custody.release(link.chargedTo(), link.batch());
+                context.custody.charge(leader, link.batch());
+                backed.set(i, new Link(link.batch(), leader));
+            }
+        }
+    }
+
+    /** Lets go of every batch that is neither backed nor in {@code line}, and returns them. */
+    List<Batch> releaseStraysBeyond(Set<Digest> line) {
+        if (strays == null) {
+            return List.of();
+        }
+        List<Batch> released = strays.keepOnly(line);
+        strays = strays.isEmpty() ? null : strays;
+        return released;
     }
 
     private Strays strays() {

@@ -4,39 +4,59 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 
 /**
- * Bounds, for each leader, the uncertified batches that this replica holds on that leader's word alone. No timer would
- * notice them: a batch that only one follower was shown is never locked, and none of its slices was ever asked for.
+ * Bounds the uncertified batches that this replica holds on each member's word. A member whose account is full gets no vote for a
+ * new batch, so every charge must end: by a certificate, by the start of a later view, or through {@link AbandonedBatches}.
  */
 final class Custody {
-    /** For a batch that a quorum stands behind, or that was held before this start. */
+    /** For a batch that a quorum has committed. */
     static final int NOBODY = -1;
 
     /** Well above what an honest leader has under way, as it stops at a third of its allowance of rounds. */
-    private static final long MAX_BYTES_PER_LEADER = 64L * Limits.MIB;
+    private static final long MAX_BYTES_PER_MEMBER = 64L * Limits.MIB;
 
     private static final int OVERHEAD_BYTES = 1024;
 
-    private final long[] byLeader;
+    /** 250 KB a second, which is much less than {@link AbandonedBatches} gets certified. */
+    private static final long MICROS_PER_BYTE_WHEN_FULL = 4;
+
+    private final long[] byMember;
+    private final Pacer[] locksWhenFull;
 
     Custody(int members) {
-        byLeader = new long[members];
+        byMember = new long[members];
+        locksWhenFull = Pacer.several(members, MICROS_PER_BYTE_WHEN_FULL, 1);
     }
 
-    boolean hasRoomFor(int leader) {
-        return byLeader[leader] < MAX_BYTES_PER_LEADER;
+    boolean hasRoomFor(int member) {
+        return byMember[member] < MAX_BYTES_PER_MEMBER;
     }
 
-    void charge(int leader, Batch batch) {
-        add(leader, batch.sizeBytes() + OVERHEAD_BYTES);
+    /**
+     * Whether to take a lock's batches from this member. A full account slows that down and never stops it: replicas that were
+     * each full of different locks could otherwise never gather a quorum for any of them.
+     */
+    boolean admitsLock(int member, long bytes, long now) {
+        if (hasRoomFor(member)) {
+            return true;
+        }
+        boolean isDue = now >= locksWhenFull[member].nextAt();
+        if (isDue) {
+            locksWhenFull[member].spend(now, bytes + OVERHEAD_BYTES);
+        }
+        return isDue;
     }
 
-    void release(int leader, Batch batch) {
-        add(leader, -(batch.sizeBytes() + OVERHEAD_BYTES));
+    void charge(int member, Batch batch) {
+        add(member, batch.sizeBytes() + OVERHEAD_BYTES);
     }
 
-    private void add(int leader, long bytes) {
-        if (leader != NOBODY) {
-            byLeader[leader] += bytes;
+    void release(int member, Batch batch) {
+        add(member, -(batch.sizeBytes() + OVERHEAD_BYTES));
+    }
+
+    private void add(int member, long bytes) {
+        if (member != NOBODY) {
+            byMember[member] += bytes;
         }
     }
 }

@@ -116,7 +116,7 @@ final class Deadlines {
             if (context.diskSpace != DiskSpace.ENOUGH || context.isStoreFull) {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
-            } else if (requests.isOverItsRate(backlog)) {
+            } else if (requests.isOverItsRate(partition, backlog)) {
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
                 chase(partition, backlog, waited, allowed);

@@ -63,7 +63,6 @@ final class Heartbeats {
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
                     accused,
-                    peers.isRejected(peer),
                     context.outbox.flushingForMicros(context.now),
                     context.now,
                     context.now + peer.clockOffsetMicros);

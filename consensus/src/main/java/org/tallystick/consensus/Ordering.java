@@ -240,7 +240,7 @@ final class Ordering {
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
                 && partitions.rights.allowsAll(partition, slot.batch)
-                && partitions.rates.admitsAll(slot.batch)
+                && partitions.rates.admitsAll(slot.batch, slot.round.proposer)
                 && partition.chain.sequences().areNext(slot.batch.slices());
     }
 
@@ -264,7 +264,7 @@ final class Ordering {
             return;
         }
         if (!isBacked) {
-            partition.hold(slot.batch);
+            partition.hold(slot.batch, Custody.NOBODY);
         }
         if (shouldAttest) {
             slot.isAttested = true;
@@ -273,7 +273,7 @@ final class Ordering {
             partition.markChanged();
         }
         if (isCertified) {
-            partitions.rates.onLogged(slot.batch);
+            partitions.rates.onLogged(slot.batch, slot.round.proposer);
             settlement.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
             rounds.close(slot);
         }

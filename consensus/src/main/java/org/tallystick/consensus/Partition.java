@@ -1,14 +1,17 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.message.LockChain;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.TopicHistory;
@@ -85,6 +88,7 @@ final class Partition {
     private long lockHeight;
     private long preparedView;
     private long preparedHeight;
+    private long preparedAt = Context.NEVER;
 
     private long committedHeight;
     private Digest committedHash;
@@ -104,8 +108,7 @@ final class Partition {
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
                 Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
-                stored.sequences(),
-                stored.held());
+                stored.sequences());
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);
@@ -120,8 +123,9 @@ final class Partition {
         committedHeight = stored.committed() == null ? 0 : stored.committed().height();
         committedHash =
                 stored.committed() == null ? genesis.hash() : stored.committed().batchHash();
+        stored.held().forEach(batch -> chain.hold(batch, leaderOf(lock.leaf().view())));
         // Its own last vote in this view, or a quorum's, shows where the view had got to.
-        if (prepared.view() != view || !prepared.outranks(lock.leaf()) || !startFrom(prepared)) {
+        if (prepared.view() != view || !prepared.outranks(lock.leaf()) || !backUpTo(prepared)) {
             startFromLock();
         }
         inheritedHeight = 0;
@@ -242,9 +246,9 @@ final class Partition {
         return Math.max(lockHeight, Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
     }
 
-    /** Holds a batch that a quorum stands behind. */
-    void hold(Batch batch) {
-        if (chain.hold(batch)) {
+    /** Holds a batch that a quorum has voted for. */
+    void hold(Batch batch, int onTheWordOf) {
+        if (chain.hold(batch, onTheWordOf)) {
             context.outbox.record(new JournalRecord.Held(batch));
         }
     }
@@ -259,7 +263,13 @@ final class Partition {
     void prepare(Leaf leaf) {
         preparedView = leaf.view();
         preparedHeight = leaf.height();
+        preparedAt = context.now;
         context.outbox.record(new JournalRecord.Prepared(leaf));
+    }
+
+    /** When it last prepared anything, since this start. */
+    long preparedAt() {
+        return preparedAt;
     }
 
     long committedHeight() {
@@ -331,23 +341,88 @@ final class Partition {
         markChanged();
     }
 
-    /** Starts the present view on top of {@code base}, if it holds the batches up to there. */
+    /**
+     * Starts the present view on top of {@code base}, if it holds the batches up to there. A replica that has prepared anything
+     * in this view takes no base for it again, because a lying leader could show one that contradicts that vote.
+     */
     boolean startFrom(Leaf base) {
-        List<Batch> path = chain.pathTo(base);
+        return preparedView < view && backUpTo(base);
+    }
+
+    private void startFromLock() {
+        if (lockView == view) {
+            backUpTo(lock().leaf());
+        }
+    }
+
+    /** What the view does not inherit is abandoned. What it inherits is held on its leader's word from now on. */
+    private boolean backUpTo(Leaf last) {
+        List<Batch> path = chain.pathTo(last);
         if (path == null) {
             return false;
         }
         chain.backOnly(path);
         isStarted = true;
-        inheritedHeight = base.height();
+        inheritedHeight = last.height();
+        if (chain.holdsUncertified()) {
+            Set<Digest> proven = provenBatches();
+            chain.chargeBackedBeyond(proven, leader);
+            releaseStraysBeyond(proven);
+        }
         markChanged();
         return true;
     }
 
-    private void startFromLock() {
-        if (lockView == view) {
-            startFrom(lock().leaf());
+    /** True if its view has started, and it has prepared nothing there yet. */
+    boolean awaitsFirstProposal() {
+        return isStarted && preparedView < view;
+    }
+
+    /**
+     * Lets go of all but the batches of its lock and its commit. Whoever has a lock on the rest holds them too, so no view needs
+     * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.
+     */
+    void releaseUnproven() {
+        if (awaitsFirstProposal() && leader == context.self()) {
+            // It must not start its view twice, and its base was its own lock.
+            return;
         }
+        Set<Digest> proven = provenBatches();
+        if (chain.backNoMoreThan(proven)) {
+            // Without a vote in this view, only the base kept it from preparing a rival of the base.
+            isStarted = preparedView == view;
+            mayPropose = false;
+            inheritedHeight = 0;
+            markChanged();
+        }
+        releaseStraysBeyond(proven);
+    }
+
+    private Set<Digest> provenBatches() {
+        var proven = new HashSet<Digest>();
+        if (lockHeight > certifiedHeight()) {
+            chain.addHeldLine(lockHeight, lock().leaf().batchHash(), proven);
+        }
+        chain.addHeldLine(committedHeight, committedHash, proven);
+        return proven;
+    }
+
+    private void releaseStraysBeyond(Set<Digest> proven) {
+        for (Batch batch : chain.releaseStraysBeyond(proven)) {
+            context.outbox.record(new JournalRecord.Released(id, batch.hash()));
+        }
+    }
+
+    /** Its lock, with those of the batches up to it that lie above {@code height}. Null if the lock has no proof. */
+    @Nullable
+    LockChain lockChainAbove(long height) {
+        Lock lock = lock();
+        List<Batch> path = chain.pathTo(lock.leaf());
+        return lock.proof() == null || path == null
+                ? null
+                : new LockChain(
+                        lock.proof().get(),
+                        path.stream().filter(batch -> batch.height() > height).toList());
     }
 
     void markChanged() {

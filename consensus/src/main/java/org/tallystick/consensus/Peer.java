@@ -35,9 +35,6 @@ final class Peer {
     /** Since when it has been fit and deposed nowhere. */
     long wellSince;
 
-    /** When it last sent something that no honest node would. */
-    long rejectedAt = Context.NEVER;
-
     /** How long it last said that its clients wait, and when. */
     long waitMicros;
 
@@ -45,7 +42,6 @@ final class Peer {
 
     // From its latest heartbeat.
     long accused;
-    boolean rejectsThisNode;
     long syncingMicros;
     long clockOffsetMicros;
 
@@ -76,7 +72,6 @@ final class Peer {
 
     void hear(Heartbeat.Opinion opinion, long now) {
         accused = opinion.accused();
-        rejectsThisNode = opinion.rejectsYou();
         syncingMicros = opinion.syncingMicros();
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.

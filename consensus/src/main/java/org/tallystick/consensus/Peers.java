@@ -11,9 +11,6 @@ final class Peers {
     /** How many silences a starting node waits for its peers before it serves what it has as possibly stale. */
     private static final int STARTUP_SILENCES = 5;
 
-    /** How long a message that failed inspection is held against its sender. */
-    private static final long REJECTION_MICROS = 10_000_000;
-
     /** A node whose clients wait says so twice a second. */
     private static final long WAIT_REPORT_MICROS = 3_000_000;
 
@@ -145,16 +142,12 @@ final class Peers {
         return !isAlive(member) && (widelyAccused >> member & 1) == 0;
     }
 
-    boolean isRejected(Peer peer) {
-        return context.since(peer.rejectedAt) < REJECTION_MICROS;
-    }
-
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {
         long accused = context.isLeaving ? 1L << context.self() : 0;
         for (Peer peer : others) {
             boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
-            if (isMissed || isRejected(peer) || accusations.accuses(peer.member)) {
+            if (isMissed || accusations.accuses(peer.member)) {
                 accused |= 1L << peer.member;
             }
         }
@@ -261,8 +254,7 @@ final class Peers {
         int inTouch = 1;
         int caughtUpWith = 1;
         for (Peer peer : others) {
-            // A peer that rejects this node's messages hardly reads them, so clients are better off elsewhere.
-            if (isAlive(peer.member) && !peer.rejectsThisNode) {
+            if (isAlive(peer.member)) {
                 inTouch++;
                 caughtUpWith += peer.isCaughtUpWith() ? 1 : 0;
             }

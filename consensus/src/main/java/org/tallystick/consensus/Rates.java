@@ -22,6 +22,10 @@ import org.tallystick.ledger.roster.AppId;
  * <p>A debt is measured in the time that it takes to pay off. Replicas' accounts differ a little, so each role acts at its
  * own depth of debt: a home first, and only against a lying home the leader, and only against a lying leader the voters.
  *
+ * <p>A leader and its voters go only by what that leader has logged. A lying leader can hide its own batches from some replicas,
+ * so by the sum over all leaders they would disagree about an honest one, and depose it. The price is that a lying home gets
+ * the rate once from each leader.
+ *
  * <p>A rate that a member has set for its own app binds only homes. A liar would set one so low that a single slice is a debt of
  * hours, and replicas that missed that slice would disagree with the rest about every leader for as long.
  */
@@ -58,44 +62,59 @@ final class Rates {
         /** What this node's own clients have handed in. It counts at once, so they cannot overshoot by all that is in flight. */
         private final Debt taken = new Debt();
 
+        private final Debt[] loggedBy = new Debt[context.seat.size()];
+        private final long[] deepSince = new long[loggedBy.length];
         private double bytesPerMicro = 1;
-        private long deepSince;
+
+        Account() {
+            Arrays.setAll(loggedBy, _ -> new Debt());
+        }
 
         void setRate(long bytesPerSecond) {
             // What has drained so far did so at the old rate.
             logged.add(context.now, bytesPerMicro, 0);
             taken.add(context.now, bytesPerMicro, 0);
-            boolean wasDeep = loggedMicros() > VOTER_MICROS;
-            bytesPerMicro = bytesPerSecond / 1e6;
+            for (int leader = 0; leader < loggedBy.length; leader++) {
+                addToLeader(leader, 0);
+            }
             // A lower rate makes the same debt deeper at a stroke.
-            deepSince = wasDeep ? deepSince : context.now;
-            noteDepth();
+            bytesPerMicro = bytesPerSecond / 1e6;
+            for (int leader = 0; leader < loggedBy.length; leader++) {
+                noteDepth(leader);
+            }
         }
 
-        long loggedMicros() {
-            return logged.micros(context.now, bytesPerMicro);
+        long microsWith(int leader) {
+            return loggedBy[leader].micros(context.now, bytesPerMicro);
         }
 
         long worstMicros() {
-            return Math.max(loggedMicros(), taken.micros(context.now, bytesPerMicro));
+            return Math.max(logged.micros(context.now, bytesPerMicro), taken.micros(context.now, bytesPerMicro));
         }
 
-        boolean hasLongBeenDeep() {
-            return loggedMicros() > VOTER_MICROS && context.since(deepSince) > VOTER_GRACE_MICROS;
+        boolean hasLongBeenDeepWith(int leader) {
+            return microsWith(leader) > VOTER_MICROS && context.since(deepSince[leader]) > VOTER_GRACE_MICROS;
         }
 
         void onTaken(int bytes) {
             taken.add(context.now, bytesPerMicro, bytes);
         }
 
-        void onLogged(int bytes) {
-            deepSince = loggedMicros() > VOTER_MICROS ? deepSince : context.now;
+        void onLogged(int leader, int bytes) {
             logged.add(context.now, bytesPerMicro, bytes);
-            noteDepth();
+            addToLeader(leader, bytes);
+            noteDepth(leader);
         }
 
-        private void noteDepth() {
-            anyDeepUntil = Math.max(anyDeepUntil, context.now + loggedMicros() - VOTER_MICROS);
+        private void addToLeader(int leader, int bytes) {
+            if (microsWith(leader) <= VOTER_MICROS) {
+                deepSince[leader] = context.now;
+            }
+            loggedBy[leader].add(context.now, bytesPerMicro, bytes);
+        }
+
+        private void noteDepth(int leader) {
+            anyDeepUntil = Math.max(anyDeepUntil, context.now + microsWith(leader) - VOTER_MICROS);
         }
     }
 
@@ -171,11 +190,13 @@ final class Rates {
         }
     }
 
-    /** Whether to take a slice from a local client, or else from a peer. */
-    boolean admits(SliceHeader slice, boolean isLocal) {
-        return isLocal
-                ? !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS) && !isOverItsOwnRate(slice)
-                : !isTrueOfEither(slice, account -> account.loggedMicros() > LEADER_MICROS);
+    boolean admitsFromClient(SliceHeader slice) {
+        return !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS) && !isOverItsOwnRate(slice);
+    }
+
+    /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */
+    boolean admitsFor(int leader, SliceHeader slice) {
+        return !isTrueOfEither(slice, account -> account.microsWith(leader) > LEADER_MICROS);
     }
 
     private boolean isOverItsOwnRate(SliceHeader slice) {
@@ -184,20 +205,20 @@ final class Rates {
         return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > HOME_MICROS;
     }
 
-    /** False if it {@link #admits} every peer's slice. */
+    /** False if {@link #admitsFor} is true of every leader and slice. */
     boolean mayRefusePeers() {
         return context.now <= anyDeepUntil + VOTER_MICROS - LEADER_MICROS;
     }
 
     /** True if an honest leader may be dropping this publisher's slices. */
-    boolean excusesLeader(SliceHeader slice) {
-        return isTrueOfEither(slice, account -> account.loggedMicros() > TIMER_MICROS);
+    boolean excuses(int leader, SliceHeader slice) {
+        return isTrueOfEither(slice, account -> account.microsWith(leader) > TIMER_MICROS);
     }
 
-    boolean admitsAll(Batch batch) {
+    boolean admitsAll(Batch batch, int leader) {
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size() && context.now <= anyDeepUntil; i++) {
-            if (isTrueOfEither(slices.get(i).header(), Account::hasLongBeenDeep)) {
+            if (isTrueOfEither(slices.get(i).header(), account -> account.hasLongBeenDeepWith(leader))) {
                 return false;
             }
         }
@@ -209,10 +230,11 @@ final class Rates {
     }
 
     /** Only for live traffic. A replica that catches up would charge hours of it at once. */
-    void onLogged(Batch batch) {
+    void onLogged(Batch batch, int leader) {
+        ObjIntConsumer<Account> charge = (account, bytes) -> account.onLogged(leader, bytes);
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
-            charge(slices.get(i), Account::onLogged);
+            charge(slices.get(i), charge);
         }
     }
 

@@ -18,7 +18,6 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
@@ -62,6 +61,7 @@ public final class Replica {
     private final ViewStarts viewStarts;
     private final Deadlines deadlines;
     private final Checkpoints checkpoints;
+    private final AbandonedBatches abandoned;
     private final HandBack handBack;
     private final HandOver handOver;
     private final Amnesia amnesia;
@@ -102,11 +102,12 @@ public final class Replica {
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
+        abandoned = new AbandonedBatches(context, partitions);
         handBack = new HandBack(context, partitions, peers, viewChanges);
         handOver = new HandOver(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
         doubts = new Doubts(context, partitions, requests, viewChanges);
-        retirements = new Retirements(context, partitions, peers, rounds, requests, viewChanges);
+        retirements = new Retirements(context, partitions, rounds, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
         partitions.all().forEach(Partition::markChanged);
     }
@@ -153,13 +154,7 @@ public final class Replica {
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
         if (inspected.isProofOfMalice() && inspected.message() instanceof Doubt doubt) {
-            // Whoever brings it, because the inspector takes no second proof against that member.
             doubts.onProofOfMalice(doubt);
-        }
-        if (peers.isRejected(peer)
-                && (inspected.message().lane() == Lane.VIEWS || inspected.message() instanceof HistoryQuery)) {
-            // It is to lead nothing, and gets no work done for it. Its votes still count.
-            return;
         }
         doubts.raise(inspected);
         switch (inspected.message()) {
@@ -191,7 +186,7 @@ public final class Replica {
                 ifHonoured(
                         chain.proof().leaf().partition(),
                         inspected.keysThrough(0),
-                        partition -> viewStarts.onLockChain(partition, chain, inspected.keysThrough(0)));
+                        partition -> viewStarts.onLockChain(sender, partition, chain, inspected.keysThrough(0)));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
             case Charge _ -> detective.keep(inspected.proven());
@@ -237,11 +232,6 @@ public final class Replica {
         }
     }
 
-    /** The member has sent something that failed inspection or could not be decoded. */
-    public void onRejected(int member) {
-        peers.get(member).rejectedAt = context.now;
-    }
-
     /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
     public void onFlushed(List<Envelope> envelopes) {
         context.outbox.onFlushed();
@@ -256,12 +246,10 @@ public final class Replica {
 
     private void onEnvelope(Envelope envelope) {
         int signer = envelope.signer();
-        boolean isHeeded = !peers.isRejected(peers.get(signer));
         for (int i = 0; i < envelope.statements().size(); i++) {
             int index = i;
             switch (envelope.statements().get(i)) {
                 case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
-                case Statement.AskView _, Statement.Report _ when !isHeeded -> {}
                 case Statement.AskView ask ->
                     in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
                 case Statement.Report report ->
@@ -343,6 +331,7 @@ public final class Replica {
             heartbeats.send();
             checkpoints.tick();
             rounds.expire(context.now, catchUp.isChasing());
+            abandoned.tick();
             rounds.forEach(viewStarts::askForMissedStarts);
             if (follower != null) {
                 follower.step();

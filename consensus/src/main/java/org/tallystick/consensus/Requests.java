@@ -82,7 +82,9 @@ final class Requests {
         if (rival != null && !replaces(request, rival)) {
             return;
         }
-        if (!partitions.rates.admits(header, isLocal(request))) {
+        if (!(isLocal(request)
+                ? partitions.rates.admitsFromClient(header)
+                : partitions.rates.admitsFor(partition.leader(), header))) {
             refuse(request, Refusal.THROTTLED);
             return;
         }
@@ -181,15 +183,14 @@ final class Requests {
     }
 
     /**
-     * A slice may have been waiting since before its app ran into debt. Followers would refuse any batch that holds it, and every
-     * next leader has it too.
+     * A slice may have been waiting since before its app ran into debt. Followers would refuse any batch that holds it.
      */
     void dropIndebted(Partition partition) {
         if (partitions.rates.mayRefusePeers()) {
             Sequences sequences = partition.chain.sequences();
             drop(
                     partition,
-                    request -> !partitions.rates.admits(request.header(), false)
+                    request -> !partitions.rates.admitsFor(partition.leader(), request.header())
                             && !sequences.atTip(request.header().publisher()).hasPassed(request.header()),
                     Refusal.THROTTLED);
         }
@@ -230,8 +231,8 @@ final class Requests {
         return partitions.rights.allowsNow(partition, request.submission().slice());
     }
 
-    boolean isOverItsRate(Backlog backlog) {
-        return partitions.rates.excusesLeader(backlog.first().header());
+    boolean isOverItsRate(Partition partition, Backlog backlog) {
+        return partitions.rates.excuses(partition.leader(), backlog.first().header());
     }
 
     void onCertified(Partition partition, List<Batch> batches) {

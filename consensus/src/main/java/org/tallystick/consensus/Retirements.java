@@ -4,22 +4,14 @@ package org.tallystick.consensus;
 final class Retirements {
     private final Context context;
     private final Partitions partitions;
-    private final Peers peers;
     private final Rounds rounds;
     private final Requests requests;
     private final ViewChanges viewChanges;
     private int followedUp;
 
-    Retirements(
-            Context context,
-            Partitions partitions,
-            Peers peers,
-            Rounds rounds,
-            Requests requests,
-            ViewChanges viewChanges) {
+    Retirements(Context context, Partitions partitions, Rounds rounds, Requests requests, ViewChanges viewChanges) {
         this.context = context;
         this.partitions = partitions;
-        this.peers = peers;
         this.rounds = rounds;
         this.requests = requests;
         this.viewChanges = viewChanges;
@@ -44,7 +36,6 @@ final class Retirements {
     private void forgetNode(int member) {
         rounds.forgetVotesOf(member);
         partitions.all().forEach(partition -> partition.forgetBallotsOf(member));
-        peers.get(member).rejectedAt = Context.NEVER;
     }
 
     /** Followers will refuse a batch that holds one, so its leader goes on in a fresh view. */

@@ -28,7 +28,7 @@ final class Rounds {
 
     private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
     private static final int REMEMBERED_ROUNDS = 1 << 14;
-    private static final long LIFETIME_MICROS = 30_000_000;
+    static final long LIFETIME_MICROS = 30_000_000;
     private static final long LIFETIME_FAR_BEHIND_MICROS = 1_000_000;
 
     private record EarlyVote(Phase phase, SignedVote vote) {}

@@ -83,15 +83,17 @@ final class Settlement {
                 partition,
                 range.certificate(),
                 range.batches(),
-                range.last().header().epoch());
+                range.last().header().epoch(),
+                Custody.NOBODY);
     }
 
     /**
      * Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain.
      *
      * @param keysThrough an epoch by which none of the proof's keys was retired. They prove nothing about a later one
+     * @param onTheWordOf the member to charge for the batches until they are certified
      */
-    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough) {
+    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough, int onTheWordOf) {
         Leaf leaf = proof.leaf();
         noticeRival(partition, leaf);
         noticeContradiction(partition, proof, batches);
@@ -104,9 +106,10 @@ final class Settlement {
             detective.onContradicted(partition, Math.min(leaf.height(), partition.committedHeight()), proof, path);
             return false;
         }
-        path.forEach(partition::hold);
+        path.forEach(batch -> partition.hold(batch, onTheWordOf));
         if (proof.phase() == Phase.ATTEST && !path.isEmpty()) {
             context.outbox.record(new JournalRecord.Adopted(proof.bare()));
+            chargeRates(partition, path);
             certify(partition, path, leaf, () -> proof);
         } else if (leaf.outranks(partition.lock().leaf())) {
             context.outbox.record(new JournalRecord.Adopted(proof.bare()));
@@ -114,6 +117,16 @@ final class Settlement {
         }
         partition.markChanged();
         return true;
+    }
+
+    /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
+    private void chargeRates(Partition partition, List<Batch> path) {
+        for (Batch batch : partition.slots.isEmpty() ? List.<Batch>of() : path) {
+            partition.slots.stream()
+                    .filter(slot -> slot.isPrepared && slot.batch.isSameAs(batch))
+                    .findFirst()
+                    .ifPresent(slot -> partitions.rates.onLogged(batch, slot.round.proposer));
+        }
     }
 
     /** Finds a height at which the proven batches differ from the certified head, or from what their view's leader sent here. */
@@ -124,7 +137,9 @@ final class Settlement {
             return;
         }
         for (Slot slot : partition.slots) {
-            if (slot.leaf.view() == proof.leaf().view()
+            // The peers are asked for what follows the height below, and no batch has height 0.
+            if (slot.leaf.height() > 0
+                    && slot.leaf.view() == proof.leaf().view()
                     && (slot.leaf.height() == proof.leaf().height()
                             ? !slot.leaf.equals(proof.leaf())
                             : Chain.contradict(batches, slot.leaf.height(), slot.leaf.batchHash()))) {

@@ -1,9 +1,11 @@
 package org.tallystick.consensus;
 
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
@@ -19,7 +21,7 @@ final class Strays {
     record Stray(Batch batch, int chargedTo) {}
 
     private final Custody custody;
-    private final Map<Digest, Stray> byHash = new HashMap<>();
+    private final Map<Digest, Stray> byHash = new LinkedHashMap<>();
 
     Strays(Custody custody) {
         this.custody = custody;
@@ -46,6 +48,23 @@ final class Strays {
         return byHash.remove(hash);
     }
 
+    /** Drops all the others, and returns them. */
+    List<Batch> keepOnly(Set<Digest> wanted) {
+        var dropped = new ArrayList<Batch>();
+        for (Stray stray : List.copyOf(byHash.values())) {
+            if (!wanted.contains(stray.batch().hash())) {
+                drop(stray);
+                dropped.add(stray.batch());
+            }
+        }
+        return dropped;
+    }
+
+    private void drop(Stray stray) {
+        byHash.remove(stray.batch().hash());
+        custody.release(stray.chargedTo(), stray.batch());
+    }
+
     /** Drops what can no longer be certified: rivals of the certified chain, and all that was built on them. */
     void keepDescendantsOf(ChainHead certified, Predicate<Batch> hasHeldParent) {
         List<Stray> lowestFirst = byHash.values().stream()
@@ -55,8 +74,7 @@ final class Strays {
             Batch batch = stray.batch();
             if (batch.height() <= certified.height()
                     || !(batch.header().parent().equals(certified.hash()) || hasHeldParent.test(batch))) {
-                byHash.remove(batch.hash());
-                custody.release(stray.chargedTo(), batch);
+                drop(stray);
             }
         }
     }

@@ -12,7 +12,6 @@ import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** Starts a view that has been entered: its leader finds the base to build on, and each follower fetches that base. */
@@ -67,20 +66,22 @@ final class ViewStarts {
     }
 
     void onLockQuery(int member, Partition partition, long askerHeight) {
-        Lock lock = partition.lock();
-        List<Batch> path = rations.allows(member) ? partition.chain.pathTo(lock.leaf()) : null;
-        if (lock.proof() != null && path != null) {
-            List<Batch> missing =
-                    path.stream().filter(batch -> batch.height() > askerHeight).toList();
-            rations.spend(member, missing.stream().mapToLong(Batch::sizeBytes).sum());
-            context.effects.send(member, new LockChain(lock.proof().get(), missing));
+        LockChain lock = rations.allows(member) ? partition.lockChainAbove(askerHeight) : null;
+        if (lock != null) {
+            rations.spend(member, lock.batchBytes());
+            context.effects.send(member, lock);
         }
     }
 
-    /** If the batches do not reach this replica's chain, it is behind. Catch-up mends that, and it asks again. */
-    void onLockChain(Partition partition, LockChain chain, int keysThrough) {
-        if (!partition.isStarted()) {
-            settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough);
+    /**
+     * It is either what a view must start from, or a lock that its sender is stuck with: see {@link AbandonedBatches}. If the
+     * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
+     */
+    void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
+        boolean isWanted = !partition.isStarted()
+                || chain.proof().leaf().outranks(partition.lock().leaf());
+        if (isWanted && context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
+            settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
         }
     }
 

@@ -38,10 +38,9 @@ class FalseBlameTest {
 
     /** A node takes proof against a member's apps only once an hour, so it must act on it whoever brings it. */
     @Test
-    void aLiarThatIsBeingIgnoredCannotUseUpTheProofAgainstItsOwnApp() {
+    void aLiarCannotUseUpTheProofAgainstItsOwnApp() {
         group.createPartitions(MEMBERS);
         Submission bait = badSignatureTaggedForTheLeader();
-        group.hosts.get(LEADER).replica.onRejected(LIAR);
 
         liar.deliver(LEADER, new Relay(List.of(bait)));
         liar.deliver(LEADER, Doubt.of(bait.slice(), bait.admission()));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -249,6 +251,10 @@ final class MemoryGroup {
         /** Sees all that the replica sends, and may keep it back. */
         Predicate<PeerMessage> sends = _ -> true;
 
+        /** Whether the network carries a message to that member. */
+        BiPredicate<Integer, PeerMessage> reaches = (_, _) -> true;
+
+        private final Map<Digest, Batch> held = new HashMap<>();
         private final int member;
 
         private final Notary notary;
@@ -265,8 +271,19 @@ final class MemoryGroup {
         private void sync(List<JournalRecord> records) {
             flushes++;
             for (JournalRecord record : records) {
-                heldBytes += record instanceof JournalRecord.Held(Batch batch) ? batch.sizeBytes() : 0;
+                if (record instanceof JournalRecord.Held(Batch batch)) {
+                    heldBytes += batch.sizeBytes();
+                    held.put(batch.hash(), batch);
+                } else if (record instanceof JournalRecord.Released released) {
+                    held.remove(released.batchHash());
+                }
             }
+        }
+
+        /** By its journal, and not by the replica's own account. */
+        long uncertifiedBytes() {
+            held.values().removeIf(batch -> batch.height() <= height(batch.partition()));
+            return held.values().stream().mapToLong(Batch::sizeBytes).sum();
         }
 
         void submit(List<Submission> slices) {
@@ -307,7 +324,7 @@ final class MemoryGroup {
 
         @Override
         public void send(int to, PeerMessage message) {
-            if (sends.test(message)) {
+            if (sends.test(message) && reaches.test(to, message)) {
                 deliver(to, message);
             }
         }

@@ -2,13 +2,16 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetLimit;
@@ -114,6 +117,54 @@ class RatesTest {
 
         assertThat(witness.height(leader)).isPositive();
         assertThat(witness.replica.status().leaderChanges()).isEqualTo(changes);
+    }
+
+    @Test
+    void aDebtToAnAgreedRateThatALiarHidesFromALeaderDoesNotDeposeIt() {
+        int leader = 5;
+        group.enact(new SetLimit(Limit.APP_RATE, "member-" + GREEDY, Limits.KIB));
+        MemoryGroup.Host liar = group.hosts.get(GREEDY);
+        Proposal dear = proposalOf(group.firstSlices(GREEDY, GREEDY, IntStream.of(0), new byte[Limits.MIB]));
+        IntStream.of(0, 2, 3, 4, 6).forEach(to -> liar.deliver(to, dear));
+        group.runUntil(() -> group.hosts.get(leader).height(GREEDY) == 1);
+        group.runFor(5 * SECOND);
+        long changes = witness.replica.status().leaderChanges();
+
+        liar.deliver(leader, new Relay(group.firstSlices(GREEDY, leader, IntStream.of(0), new byte[1]), false));
+        group.runFor(SECOND / 20);
+        group.submit(0, 0, 0, List.of(leader), new byte[1]);
+        group.runFor(10 * SECOND);
+
+        assertThat(witness.height(leader)).isPositive();
+        assertThat(witness.replica.status().leaderChanges()).isEqualTo(changes);
+    }
+
+    @Test
+    void aDebtThatALiarHidesFromAFollowerDoesNotMakeItBlameALeader() {
+        int leader = 5;
+        group.enact(new SetLimit(Limit.APP_RATE, "member-" + GREEDY, Limits.KIB));
+        MemoryGroup.Host liar = group.hosts.get(GREEDY);
+        // Member 0 sees too few attestations, and has to fetch the certificate.
+        IntStream.of(GREEDY, 2, 3)
+                .forEach(member ->
+                        group.hosts.get(member).reaches = (to, message) -> to != 0 || !(message instanceof Envelope));
+        liar.deliver(leader, new Relay(group.firstSlices(GREEDY, leader, IntStream.of(0), new byte[Limits.MIB])));
+        group.runUntil(() -> witness.height(leader) == 1);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        var asks = new ArrayList<Statement>();
+        witness.sends = message -> {
+            if (message instanceof Envelope envelope) {
+                envelope.statements().stream()
+                        .filter(Statement.AskView.class::isInstance)
+                        .forEach(asks::add);
+            }
+            return true;
+        };
+
+        liar.deliver(0, new Relay(group.firstSlices(GREEDY, leader, IntStream.of(1), new byte[1]), true));
+        group.runFor(10 * SECOND);
+
+        assertThat(asks).isEmpty();
     }
 
     /** At ten times the rate, each slice from a new publisher. Another member's app must not notice. */

@@ -116,7 +116,7 @@ class ShunningTest extends Story {
     }
 
     @Test
-    void aMemberWhoseMessagesFailInspectionLosesItsPartitionsAndItsClients() {
+    void messagesThatFailInspectionDelayNobodyAndChangeNoMembersStanding() {
         List<Integer> its = indexesLedBy(NORTH_PORT);
         liar(NORTH_PORT, Lie.FORGED_SIGNATURE);
         victimsAre(CUSTOMS, SOUTH_PORT, EAST_BANK);
@@ -124,8 +124,8 @@ class ShunningTest extends Story {
 
         assertHappened(Lie.FORGED_SIGNATURE);
         assertThat(timeToPublishIn(its)).isLessThan(200 * MILLISECOND);
-        assertThat(indexesLedBy(NORTH_PORT)).isEmpty();
-        assertThat(member(NORTH_PORT).status()).contains("CUT_OFF");
+        assertThat(indexesLedBy(NORTH_PORT)).isEqualTo(its);
+        assertThat(member(NORTH_PORT).status()).contains("CURRENT");
     }
 
     @Test

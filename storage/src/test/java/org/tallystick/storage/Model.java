@@ -84,6 +84,8 @@ final class Model {
         switch (record) {
             case JournalRecord.Held(Batch batch) ->
                 partition(batch.partition()).held.put(batch.hash(), batch);
+            case JournalRecord.Released(int id, Digest hash) ->
+                partition(id).held.remove(hash);
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->

@@ -56,7 +56,7 @@ final class Script {
     }
 
     private JournalRecord record(int partition) {
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(17)) {
             case 0 -> new JournalRecord.Prepared(leaf(partition));
             case 1 -> new JournalRecord.Committed(leaf(partition));
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
@@ -69,6 +69,7 @@ final class Script {
             case 6, 7, 8 ->
                 new JournalRecord.Proven(quorum(), BitSet.valueOf(new long[] {random.nextInt(1 << (PARTITIONS + 1))}));
             case 9 -> new JournalRecord.Held(known(partition));
+            case 16 -> new JournalRecord.Released(partition, known(partition).hash());
             default -> new JournalRecord.Held(fresh(partition));
         };
     }

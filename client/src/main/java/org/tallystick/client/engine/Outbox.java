@@ -34,6 +34,8 @@ final class Outbox implements Traffic {
     private static final long DISPUTE_HOLD_MICROS = 500 * Agenda.MILLIS;
     /** A busy node must read whatever it refuses, from thousands of publishers. */
     private static final long MAX_HOLD_MICROS = 4 * Agenda.SECONDS;
+    /** A home saves up only one second of an agreed rate, so a publisher that waited longer would not get all of it. */
+    private static final long MAX_THROTTLED_HOLD_MICROS = 500 * Agenda.MILLIS;
 
     final PublisherId publisher;
 
@@ -283,7 +285,8 @@ final class Outbox implements Traffic {
             hasUnsent = true;
             if (context.now() >= heldUntilMicros) {
                 heldUntilMicros = context.now() + context.jittered(holdMicros);
-                holdMicros = Math.min(2 * holdMicros, MAX_HOLD_MICROS);
+                holdMicros = Math.min(
+                        2 * holdMicros, reason == Refusal.THROTTLED ? MAX_THROTTLED_HOLD_MICROS : MAX_HOLD_MICROS);
             }
             pump.request();
         }

@@ -3,6 +3,7 @@ package org.tallystick.consensus.durable;
 import java.util.BitSet;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -15,6 +16,9 @@ public sealed interface JournalRecord {
      * descend from it go.
      */
     record Held(Batch batch) implements JournalRecord {}
+
+    /** A held batch that the replica has let go of. It was not part of its lock or its commit, and may be held again. */
+    record Released(int partition, Digest batchHash) implements JournalRecord {}
 
     /** The replica prepared this leaf. It replaces the partition's last one. */
     record Prepared(Leaf leaf) implements JournalRecord {}

@@ -38,6 +38,7 @@ public final class Envelope implements PeerMessage {
 
     private static MerkleTree treeOf(List<Statement> statements) {
         MalformedException.require(!statements.isEmpty(), "an envelope is empty");
+        MalformedException.requireAtMost(MAX_STATEMENTS, statements);
         return new MerkleTree(statements.stream().map(MerkleTree::leafHash).toList());
     }
 

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -47,25 +50,28 @@ public record Heartbeat(
 
     /**
      * @param accused bit m is set if the sender thinks that member m should lead nothing. Its own bit means that it is stopping
-     * @param rejectsYou true if it has lately had a message from the receiver that no honest node sends
      * @param syncingMicros for how long the sender's present sync has been under way
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      */
-    public record Opinion(long accused, boolean rejectsYou, long syncingMicros, long clockMicros, long echoMicros)
-            implements Encodable {
+    public record Opinion(long accused, long syncingMicros, long clockMicros, long echoMicros) implements Encodable {
+        public Opinion {
+            requireU64(syncingMicros);
+        }
+
         static Opinion read(ByteReader in) {
-            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64());
+            return new Opinion(in.i64(), in.u64(), in.i64(), in.i64());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused)
-                    .bool(rejectsYou)
-                    .i64(syncingMicros)
-                    .i64(clockMicros)
-                    .i64(echoMicros);
+            out.i64(accused).i64(syncingMicros).i64(clockMicros).i64(echoMicros);
         }
+    }
+
+    public Heartbeat {
+        requireU64(number);
+        requireAtMost(Catalog.MAX_PARTITIONS_PER_GROUP + 1, heights);
     }
 
     @Override

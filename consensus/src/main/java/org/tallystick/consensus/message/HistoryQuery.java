@@ -1,5 +1,7 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -12,6 +14,10 @@ public record HistoryQuery(long id, List<Height> after) implements PeerMessage {
     public static final long FOR_COMPARISON = Long.MAX_VALUE;
 
     static final int TYPE = 10;
+
+    public HistoryQuery {
+        requireAtMost(MAX_PARTITIONS, after);
+    }
 
     @Override
     public Lane lane() {

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,11 @@ import org.tallystick.ledger.proof.LogStart;
  */
 public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> starts) implements PeerMessage {
     static final int TYPE = 11;
+
+    public HistoryReply {
+        requireAtMost(HistoryQuery.MAX_PARTITIONS, ranges);
+        requireAtMost(HistoryQuery.MAX_PARTITIONS, starts);
+    }
 
     public HistoryReply(long id, List<CertifiedRange> ranges) {
         this(id, ranges, List.of());

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -16,6 +19,11 @@ import org.tallystick.ledger.roster.Group;
  */
 public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.Report>> reports)
         implements Encodable {
+    public NewView {
+        requireU64(view);
+        requireAtMost(Group.MAX_SIZE, reports);
+    }
+
     public int partition() {
         return base.partition();
     }

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -9,6 +11,10 @@ public record NewViews(List<NewView> views) implements PeerMessage {
     public static final int MAX_VIEWS = 256;
 
     static final int TYPE = 5;
+
+    public NewViews {
+        requireAtMost(MAX_VIEWS, views);
+    }
 
     @Override
     public Lane lane() {

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -16,6 +19,11 @@ public final class Proposal implements PeerMessage {
 
     /** One batch, with an admission for each of its slices, or with none if it is inherited from an earlier view. */
     public record Entry(long view, Batch batch, List<Admission> admissions) implements Encodable {
+        public Entry {
+            requireU64(view);
+            requireAtMost(Limits.MAX_BATCH_SLICES, admissions);
+        }
+
         /** False if every follower has to check the signatures. */
         public boolean hasTags() {
             for (Admission admission : admissions) {

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -14,6 +16,10 @@ public record Relay(List<Submission> submissions, boolean isLate) implements Pee
     public static final int MAX_SUBMISSIONS = 1024;
 
     static final int TYPE = 3;
+
+    public Relay {
+        requireAtMost(MAX_SUBMISSIONS, submissions);
+    }
 
     public Relay(List<Submission> submissions) {
         this(submissions, false);

@@ -1,5 +1,9 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
+import static org.tallystick.ledger.codec.MalformedException.requireU32;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -27,6 +31,11 @@ public sealed interface Statement extends Encodable {
      * @param blames true if the leader has failed, so that any view up to this one will do; false for a planned change
      */
     record AskView(int partition, long view, boolean blames) implements Statement {
+        public AskView {
+            requireU32(partition);
+            requireU64(view);
+        }
+
         @Override
         public void write(ByteWriter out) {
             out.u8(3).u32(partition).i64(view).bool(blames);
@@ -35,6 +44,11 @@ public sealed interface Statement extends Encodable {
 
     /** PBFT's VIEW-CHANGE: "I will never again vote below this view, and this is my lock." */
     record Report(long view, Leaf lock, List<Echo> echoes) implements Statement {
+        public Report {
+            requireU64(view);
+            requireAtMost(Group.MAX_SIZE, echoes);
+        }
+
         public int partition() {
             return lock.partition();
         }
@@ -63,6 +77,10 @@ public sealed interface Statement extends Encodable {
         private static final int RANGE_BITS = 52;
 
         private static final long LATEST_MILLIS = (1L << RANGE_BITS) / 1024;
+
+        public Progress {
+            requireU64(counter);
+        }
 
         public static long counterAt(int keyEpoch, long wallMillis) {
             return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;

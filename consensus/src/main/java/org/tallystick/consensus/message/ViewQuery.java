@@ -1,11 +1,17 @@
 package org.tallystick.consensus.message;
 
+import static org.tallystick.ledger.codec.MalformedException.requireU32;
+
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 
 /** Asks a leader to send its {@link NewView} again. */
 public record ViewQuery(int partition) implements PeerMessage {
     static final int TYPE = 8;
+
+    public ViewQuery {
+        requireU32(partition);
+    }
 
     @Override
     public Lane lane() {

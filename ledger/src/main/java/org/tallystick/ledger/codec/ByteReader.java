@@ -106,14 +106,14 @@ public final class ByteReader {
     /** Reads four bytes whose top bit must be clear. */
     public int u32() {
         int value = BigEndian.getInt(bytes, take(4));
-        require(value >= 0, "a 32-bit number is out of range");
+        MalformedException.requireU32(value);
         return value;
     }
 
     /** Reads a height, offset, view or the like. It must be below 2^62, so that adding to it cannot overflow. */
     public long u64() {
         long value = i64();
-        require(value >>> 62 == 0, "a 64-bit number is out of range");
+        MalformedException.requireU64(value);
         return value;
     }
 

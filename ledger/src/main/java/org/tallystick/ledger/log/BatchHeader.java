@@ -1,5 +1,8 @@
 package org.tallystick.ledger.log;
 
+import static org.tallystick.ledger.codec.MalformedException.requireU32;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -27,6 +30,11 @@ public record BatchHeader(
         Digest parent)
         implements Encodable {
     public static final int BYTES = 112;
+
+    public BatchHeader {
+        requireU32(epoch | partition | recordCount);
+        requireU64(height | firstOffset | timeMillis | governanceHeight);
+    }
 
     /** The chain hash at this batch. */
     public Digest hash() {

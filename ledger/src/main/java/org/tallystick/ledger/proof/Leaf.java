@@ -1,5 +1,8 @@
 package org.tallystick.ledger.proof;
 
+import static org.tallystick.ledger.codec.MalformedException.requireU32;
+import static org.tallystick.ledger.codec.MalformedException.requireU64;
+
 import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -11,6 +14,11 @@ import org.tallystick.ledger.log.Batch;
 /** One batch as proposed in one view. Votes are cast on leaves. */
 public record Leaf(int partition, long view, long height, Digest batchHash) implements Encodable {
     public static final int BYTES = 20 + Digest.BYTES;
+
+    public Leaf {
+        requireU32(partition);
+        requireU64(view | height);
+    }
 
     public static Leaf of(long view, Batch batch) {
         return new Leaf(batch.partition(), view, batch.height(), batch.hash());

@@ -238,7 +238,7 @@ public final class InboundPeers implements Acceptor {
     private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        sender.inlet(lane).penalize(member);
+        sender.inlet(lane).penalize();
         sender.warnings.warn(
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",

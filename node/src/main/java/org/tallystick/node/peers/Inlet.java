@@ -74,10 +74,9 @@ final class Inlet {
     }
 
     /** An honest peer never earns this. A liar gets to waste the checks of five messages a second. */
-    synchronized void penalize(int member) {
+    synchronized void penalize() {
         if (!isPenalized) {
             isPenalized = true;
-            inbox.add(replica -> replica.onRejected(member));
             regulate();
             loop.schedule(this::pardon, PENALTY_MICROS);
         }

@@ -85,7 +85,8 @@ final class SyncedState {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
-            case JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
+            // A vote may share its flush with the release of its batch. What a restart needs is checked by firstLossIn.
+            case JournalRecord.Released _, JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
         }
     }
 

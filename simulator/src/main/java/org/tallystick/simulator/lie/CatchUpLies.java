@@ -76,7 +76,7 @@ final class CatchUpLies implements Tactics {
         Heartbeat.Opinion opinion = real.opinion();
         if (liar.tells(Lie.FALSE_ACCUSATION)) {
             long accused = gang.dice.nextBoolean() ? -1 : 1L << peer;
-            opinion = new Heartbeat.Opinion(accused, gang.isVictim(peer), 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
+            opinion = new Heartbeat.Opinion(accused, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
         }
         return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, opinion, heights);
     }

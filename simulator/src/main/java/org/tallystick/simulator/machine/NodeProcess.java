@@ -239,9 +239,6 @@ final class NodeProcess implements ServingEffects {
             }
         } catch (InvalidProofException e) {
             from.onRejected(e);
-            if (!e.isOutdated()) {
-                give(() -> replica.onRejected(from.member()));
-            }
         }
     }
 

@@ -9,6 +9,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.Leaf;
@@ -33,6 +34,7 @@ public final class RecordCodec {
     private static final int SKIPPED = 10;
     private static final int PREPARED_LAST_HELD = 11;
     private static final int COMMITTED_LAST_LOCKED = 12;
+    private static final int RELEASED = 13;
 
     private final PublisherNumbers publishers;
     private @Nullable Batch lastHeld;
@@ -86,6 +88,8 @@ public final class RecordCodec {
                 Checksums.append(out.u8(ADOPTED).put(adopted.proof()), start);
             case JournalRecord.View view ->
                 out.u8(VIEW).u32(view.partition()).i64(view.view()).i64(view.askedView());
+            case JournalRecord.Released released ->
+                out.u8(RELEASED).u32(released.partition()).put(released.batchHash());
             case JournalRecord.Skipped skipped -> out.u8(SKIPPED).put(skipped.start());
             case JournalRecord.Counter counter -> out.u8(COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
@@ -124,6 +128,7 @@ public final class RecordCodec {
             case PREPARED -> new JournalRecord.Prepared(Leaf.read(in));
             case COMMITTED -> new JournalRecord.Committed(Leaf.read(in));
             case VIEW -> new JournalRecord.View(in.u32(), in.i64(), in.i64());
+            case RELEASED -> new JournalRecord.Released(in.u32(), Digest.read(in));
             case SKIPPED -> new JournalRecord.Skipped(LogStart.read(in));
             case COUNTER -> new JournalRecord.Counter(in.i64());
             case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));

@@ -99,6 +99,8 @@ final class JournalState {
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> prove(quorum, indexes, extent);
             case JournalRecord.Adopted(QuorumProof proof) ->
                 prove(proof.phase(), proof.leaf(), new LockProof(proof), extent);
+            case JournalRecord.Released released ->
+                partition(released.partition()).release(released.batchHash());
             case JournalRecord.Skipped(LogStart start) -> skip(start);
             case JournalRecord.View view -> {
                 PartitionState partition = partition(view.partition());

@@ -61,6 +61,21 @@ final class PartitionState {
         }
     }
 
+    void release(Digest hash) {
+        HeldBatch newer = null;
+        highestHeld = 0;
+        for (HeldBatch link = newest; link != null; link = link.older) {
+            if (!link.batch.hash().equals(hash)) {
+                newer = link;
+                highestHeld = Math.max(highestHeld, link.batch.height());
+            } else if (newer == null) {
+                newest = link.older;
+            } else {
+                newer.older = link.older;
+            }
+        }
+    }
+
     void offerLock(Leaf leaf, LockProof proof) {
         if (leaf.view() != lockView ? leaf.view() > lockView : leaf.height() > lockHeight) {
             lock = proof;

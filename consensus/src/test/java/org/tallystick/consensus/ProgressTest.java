@@ -1,0 +1,253 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+
+/** Whatever makes a replica withhold its vote must let go again, and what it holds meanwhile must stay bounded (P8, P9). */
+class ProgressTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int LEADER = 1;
+    private static final byte[] MEBIBYTE = new byte[Limits.MIB];
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host follower = group.hosts.getFirst();
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+
+    @Test
+    void publishingResumesAfterALongSpellOfLostProposals() {
+        group.createPartitions(70);
+        for (int from = 0; from < MEMBERS; from++) {
+            int sender = from;
+            group.hosts.get(from).reaches =
+                    (to, message) -> !(message instanceof Proposal) || Math.floorMod(to - sender, MEMBERS) > 3;
+        }
+        for (int i = 0; i < 84; i++) {
+            group.hosts.get(i % MEMBERS).submit(group.firstSlices(i % MEMBERS, 1 + i % 70, IntStream.of(i), MEBIBYTE));
+        }
+        for (int i = 0; i < 4; i++) {
+            group.runFor(25 * SECOND);
+            // Each waiting slice is in one batch of the present view, and perhaps in one of the view before.
+            assertThat(follower.uncertifiedBytes()).isLessThan(2 * 85L * Limits.MIB);
+        }
+        assertThat(follower.heldBytes).as("what it was shown in all").isGreaterThan(200L * Limits.MIB);
+        assertThat(follower.log).containsOnlyKeys(0);
+
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        for (int i = 0; i < 5 && follower.log.size() <= 70; i++) {
+            group.runFor(50 * SECOND);
+        }
+        assertThat(follower.log).hasSize(71);
+    }
+
+    @Test
+    void batchesThatNobodyWaitsForAnyMoreDoNotCostALeaderItsFollowersVote() {
+        List<Integer> partitions = partitionsOfTheLeader(70);
+        partitions.forEach(partition -> leader.deliver(0, firstProposal(partition)));
+        group.runFor(SECOND);
+        assertThat(follower.uncertifiedBytes()).isGreaterThan(60L * Limits.MIB);
+
+        group.runFor(40 * SECOND);
+
+        assertThat(follower.uncertifiedBytes()).isZero();
+        assertThatTheLeaderGetsTheFollowersVote();
+    }
+
+    @Test
+    void aFollowerThatLetGoOfABatchPreparesNoRivalOfIt() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        leader.deliver(0, firstProposal(partition));
+        group.runFor(40 * SECOND);
+        assertThat(follower.uncertifiedBytes()).isZero();
+        List<Statement> said = statementsOf(follower);
+
+        Submission rival = group.firstSlices(LEADER, partition, IntStream.of(1), new byte[1])
+                .getFirst();
+        leader.deliver(0, firstProposal(rival));
+        group.runFor(SECOND);
+
+        assertThat(said).noneMatch(Statement.Vote.class::isInstance);
+    }
+
+    @Test
+    void aFollowerThatLetGoOfAViewsBasePreparesNoRivalOfIt() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Proposal base = firstProposal(partition);
+        LockChain lock = lockOn(base);
+        leader.deliver(0, base);
+        group.runFor(SECOND / 10);
+        leader.deliver(0, newView(lock.proof()));
+        group.runFor(40 * SECOND);
+        assertThat(follower.replica.views()).containsEntry(partition, (long) MEMBERS);
+        assertThat(follower.uncertifiedBytes()).isZero();
+        List<Statement> said = statementsOf(follower);
+
+        Submission rival = group.firstSlices(LEADER, partition, IntStream.of(1), new byte[1])
+                .getFirst();
+        Proposal.Entry entry = firstProposal(rival).entries().getFirst();
+        leader.deliver(0, new Proposal(List.of(new Proposal.Entry(MEMBERS, entry.batch(), entry.admissions()))));
+        group.runFor(SECOND);
+
+        assertThat(said).noneMatch(Statement.Vote.class::isInstance);
+    }
+
+    @Test
+    void locksThatOnlyOneReplicaHasAreCertifiedInTheEnd() {
+        List<Integer> partitions = partitionsOfTheLeader(60);
+        for (int partition : partitions) {
+            Proposal proposal = firstProposal(partition);
+            leader.deliver(0, proposal);
+            for (int voter = 1; voter <= 4; voter++) {
+                group.hosts.get(voter).deliver(0, prepare(voter, proposal));
+            }
+            group.runFor(SECOND / 100);
+        }
+        group.runFor(20 * SECOND);
+        assertThat(follower.uncertifiedBytes()).isGreaterThan(59L * Limits.MIB);
+
+        group.runFor(59 * SECOND);
+
+        assertThat(partitions).allMatch(partition -> follower.height(partition) > 0);
+    }
+
+    @Test
+    void aLiarCannotFillAFollowerWithLocksThatItHasSavedUp() {
+        for (int partition : partitionsOfTheLeader(200)) {
+            Proposal proposal = firstProposal(partition);
+            leader.deliver(0, lockOn(proposal));
+            group.runFor(SECOND / 100);
+        }
+
+        assertThat(follower.uncertifiedBytes()).isBetween(60L * Limits.MIB, 70L * Limits.MIB);
+    }
+
+    @Test
+    void aMemberOnWhoseWordTooMuchIsHeldCanStillSupplyALock() {
+        List<Integer> partitions = partitionsOfTheLeader(70);
+        List<LockChain> locks =
+                partitions.stream().map(this::firstProposal).map(this::lockOn).toList();
+        for (int i = 0; i < 25; i++) {
+            locks.forEach(lock -> leader.deliver(0, lock));
+            group.runFor(SECOND);
+        }
+
+        assertThat(follower.uncertifiedBytes()).isGreaterThan(68L * Limits.MIB);
+    }
+
+    /** The proposal is for a height that no batch can have. Followers once asked each other about the height below it. */
+    @Test
+    void aProposalBelowTheStartOfTheLogMakesNoHonestNodeSendWhatAnotherRefuses() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        group.submit(0, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> follower.height(partition) == 1);
+        var certified = Objects.requireNonNull(follower.log.get(partition)).getFirst();
+        leader.sends = message -> !(message instanceof NewViews);
+        leader.lie(new Statement.AskView(partition, MEMBERS, false));
+        group.runFor(SECOND / 2);
+        assertThat(follower.replica.views()).containsEntry(partition, (long) MEMBERS);
+        var sent = new ArrayList<PeerMessage>();
+        follower.sends = sent::add;
+
+        var below = new ChainHead(partition, -1, 0, 0, 0, group.roster.exchange());
+        Batch batch = Batch.after(
+                below, 0, 0, group.wallMillis(), 1, certified.first().slices());
+        // Both arrive in one turn.
+        follower.replica.onPeerMessage(
+                follower.receive(leader, new Proposal(List.of(new Proposal.Entry(0, batch, List.of())))));
+        follower.replica.onPeerMessage(
+                follower.receive(leader, new LockChain(certified.certificate(), certified.batches())));
+        group.runFor(SECOND);
+
+        assertThat(sent).isNotEmpty().allSatisfy(message -> ByteReader.decode(message.encode(), PeerMessage::read));
+    }
+
+    /** With two members down, every vote is needed. */
+    private void assertThatTheLeaderGetsTheFollowersVote() {
+        group.hosts.get(5).isUp = false;
+        group.hosts.get(6).isUp = false;
+        group.submit(0, 0, 0, List.of(LEADER), MEBIBYTE);
+        assertThat(group.runUntil(() -> follower.height(LEADER) == 1)).isLessThan(SECOND / 4);
+    }
+
+    /** They are all led by {@link #LEADER}, as is one more that is left for the test to publish in. */
+    private List<Integer> partitionsOfTheLeader(int count) {
+        group.createPartitions((count + 1) * MEMBERS);
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(i -> LEADER + i * MEMBERS)
+                .toList();
+    }
+
+    private List<Statement> statementsOf(MemoryGroup.Host host) {
+        var said = new ArrayList<Statement>();
+        host.sends = message -> {
+            if (message instanceof Envelope envelope) {
+                said.addAll(envelope.statements());
+            }
+            return true;
+        };
+        return said;
+    }
+
+    private Proposal firstProposal(int partition) {
+        return firstProposal(
+                group.firstSlices(LEADER, partition, IntStream.of(0), MEBIBYTE).getFirst());
+    }
+
+    private Proposal firstProposal(Submission slice) {
+        ChainHead start =
+                ChainHead.genesis(group.roster.exchange(), slice.header().partition());
+        Batch batch = Batch.after(start, 0, 0, group.wallMillis(), 1, List.of(slice.slice()));
+        return new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.admission()))));
+    }
+
+    /** A vote as that member would have cast it before it let go of the batch. */
+    private Envelope prepare(int voter, Proposal proposal) {
+        var vote = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+        return Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(vote));
+    }
+
+    /** Starts the leader's next view from that lock, which none of the reports names. */
+    private NewViews newView(QuorumProof base) {
+        int partition = base.leaf().partition();
+        ChainHead start = ChainHead.genesis(group.roster.exchange(), partition);
+        var report = new Statement.Report(MEMBERS, new Leaf(partition, 0, 0, start.hash()), List.of());
+        List<Signed<Statement.Report>> reports = IntStream.rangeClosed(1, 5)
+                .mapToObj(voter -> Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(report)))
+                .map(envelope -> new Signed<>(report, envelope.endorsementOf(0)))
+                .toList();
+        return new NewViews(List.of(new NewView(MEMBERS, base.leaf(), base, reports)));
+    }
+
+    private LockChain lockOn(Proposal proposal) {
+        List<SignedVote> votes = IntStream.rangeClosed(1, 5)
+                .mapToObj(voter ->
+                        new SignedVote(LeafSet.ALL, prepare(voter, proposal).endorsementOf(0)))
+                .toList();
+        var proof = new QuorumProof(
+                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+        return new LockChain(proof, List.of(proposal.entries().getFirst().batch()));
+    }
+}
