@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
@@ -39,20 +40,13 @@ final class Chain {
     private long certifiedHeight;
     private long checkpointDueAtMillis;
 
-    Chain(
-            Context context,
-            Retention retention,
-            ChainHead certified,
-            LogSummary summary,
-            Sequences sequences,
-            List<Batch> held) {
+    Chain(Context context, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
         this.sequences = sequences;
         this.certified = certified;
         onHeadMoved();
-        held.forEach(this::hold);
     }
 
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
@@ -173,9 +167,59 @@ final class Chain {
         return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
     }
 
-    /** Holds a batch that no leader is charged for. Returns false if it was held already. */
-    boolean hold(Batch batch) {
-        return !backs(batch) && strays().add(batch, Custody.NOBODY);
+    /** Holds a batch without backing it. Returns false if it was held already. */
+    boolean hold(Batch batch, int onTheWordOf) {
+        boolean isNew = !backs(batch) && strays().add(batch, onTheWordOf);
+        if (isNew) {
+            context.custody.charge(onTheWordOf, batch);
+        }
+        return isNew;
+    }
+
+    boolean holdsUncertified() {
+        return !backed.isEmpty() || strays != null;
+    }
+
+    /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
+    void addHeldLine(long height, Digest hash, Set<Digest> line) {
+        for (Batch batch = heldAt(height, hash); batch != null; batch = heldParentOf(batch)) {
+            line.add(batch.hash());
+        }
+    }
+
+    /** Stops backing the batches that are not in {@code line}. They stay held. Returns true if there were any. */
+    boolean backNoMoreThan(Set<Digest> line) {
+        List<Batch> kept = backed.stream()
+                .map(Link::batch)
+                .takeWhile(batch -> line.contains(batch.hash()))
+                .toList();
+        boolean isShorter = kept.size() < backed.size();
+        if (isShorter) {
+            backOnly(kept);
+        }
+        return isShorter;
+    }
+
+    /** Charges {@code leader} for the backed batches that are not in {@code line}. */
+    void chargeBackedBeyond(Set<Digest> line, int leader) {
+        for (int i = 0; i < backed.size(); i++) {
+            Link link = backed.get(i);
+            if (!line.contains(link.batch().hash())) {
+                context.custody.release(link.chargedTo(), link.batch());
+                context.custody.charge(leader, link.batch());
+                backed.set(i, new Link(link.batch(), leader));
+            }
+        }
+    }
+
+    /** Lets go of every batch that is neither backed nor in {@code line}, and returns them. */
+    List<Batch> releaseStraysBeyond(Set<Digest> line) {
+        if (strays == null) {
+            return List.of();
+        }
+        List<Batch> released = strays.keepOnly(line);
+        strays = strays.isEmpty() ? null : strays;
+        return released;
     }
 
     private Strays strays() {

@@ -10,10 +10,13 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Notary;
@@ -27,6 +30,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -159,12 +163,21 @@ final class MemoryGroup {
     }
 
     List<Submission> slices(int issuer, int partition, IntStream instances, long sequence, byte[] record) {
+        return slices(issuer, partition, app -> instances.mapToObj(i -> new PublisherId(app, i)), sequence, record);
+    }
+
+    /** The first slice of an ID with this expiry. */
+    List<Submission> expiringSlice(int issuer, int partition, long expiresAtMillis) {
+        return slices(issuer, partition, app -> Stream.of(new PublisherId(app, 0, expiresAtMillis)), 0, new byte[1]);
+    }
+
+    private List<Submission> slices(
+            int issuer, int partition, Function<AppId, Stream<PublisherId>> ids, long sequence, byte[] record) {
         var issued = Credential.issue(
                 roster.exchange(), authorities.get(issuer), new AppId(issuer, "other-app", appKeys.publicKeys()));
         var records = Records.of(List.of(record));
-        List<SliceHeader> headers = instances
-                .mapToObj(i ->
-                        new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
+        List<SliceHeader> headers = ids.apply(issued.app())
+                .map(id -> new SliceHeader(id, partition, 0, sequence, 1, records.root()))
                 .toList();
         List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
         List<TagKey> tagKeys = tagKeysOf(issued.app());
@@ -249,6 +262,10 @@ final class MemoryGroup {
         /** Sees all that the replica sends, and may keep it back. */
         Predicate<PeerMessage> sends = _ -> true;
 
+        /** Whether the network carries a message to that member. */
+        BiPredicate<Integer, PeerMessage> reaches = (_, _) -> true;
+
+        private final Map<Digest, Batch> held = new HashMap<>();
         private final int member;
 
         private final Notary notary;
@@ -265,8 +282,19 @@ final class MemoryGroup {
         private void sync(List<JournalRecord> records) {
             flushes++;
             for (JournalRecord record : records) {
-                heldBytes += record instanceof JournalRecord.Held(Batch batch) ? batch.sizeBytes() : 0;
+                if (record instanceof JournalRecord.Held(Batch batch)) {
+                    heldBytes += batch.sizeBytes();
+                    held.put(batch.hash(), batch);
+                } else if (record instanceof JournalRecord.Released released) {
+                    held.remove(released.batchHash());
+                }
             }
+        }
+
+        /** By its journal, and not by the replica's own account. */
+        long uncertifiedBytes() {
+            held.values().removeIf(batch -> batch.height() <= height(batch.partition()));
+            return held.values().stream().mapToLong(Batch::sizeBytes).sum();
         }
 
         void submit(List<Submission> slices) {
@@ -307,7 +335,7 @@ final class MemoryGroup {
 
         @Override
         public void send(int to, PeerMessage message) {
-            if (sends.test(message)) {
+            if (sends.test(message) && reaches.test(to, message)) {
                 deliver(to, message);
             }
         }

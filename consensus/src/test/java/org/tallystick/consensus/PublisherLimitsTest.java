@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
@@ -38,8 +37,10 @@ class PublisherLimitsTest {
         group.createPartitions(600);
         int budget = PublisherRules.LEAST_USUAL_BUDGET / 2;
 
-        assertThat(isPrepared(1, group.firstSlices(LIAR, 1, IntStream.range(0, budget), new byte[1]))).isTrue();
-        assertThat(isPrepared(5, group.firstSlices(LIAR, 5, IntStream.rangeClosed(0, budget), new byte[1]))).isFalse();
+        assertThat(isPrepared(1, group.firstSlices(LIAR, 1, IntStream.range(0, budget), new byte[1])))
+                .isTrue();
+        assertThat(isPrepared(5, group.firstSlices(LIAR, 5, IntStream.rangeClosed(0, budget), new byte[1])))
+                .isFalse();
     }
 
     @Test
@@ -47,7 +48,7 @@ class PublisherLimitsTest {
         group.createPartitions(4);
         int partition = 2;
         long now = group.wallMillis();
-        List<Submission> slices = group.expiringSlices(LIAR, partition, LongStream.of(now + 1));
+        List<Submission> slices = group.expiringSlice(LIAR, partition, now + 1);
 
         List.of(0, 3).forEach(member -> group.hosts.get(LIAR).deliver(member, new Relay(slices, true)));
         group.runFor(10 * SECOND);
@@ -57,7 +58,7 @@ class PublisherLimitsTest {
     }
 
     private List<Submission> expiringIn(int partition, long millis) {
-        return group.expiringSlices(LIAR, partition, LongStream.of(group.wallMillis() + millis));
+        return group.expiringSlice(LIAR, partition, group.wallMillis() + millis);
     }
 
     /** The liar, which leads the partition, proposes them as its first batch. */
@@ -72,8 +73,12 @@ class PublisherLimitsTest {
         long heldBefore = honest.heldBytes;
         group.hosts
                 .get(LIAR)
-                .deliver(0, new Proposal(List.of(
-                        new Proposal.Entry(0, batch, slices.stream().map(Submission::admission).toList()))));
+                .deliver(
+                        0,
+                        new Proposal(List.of(new Proposal.Entry(
+                                0,
+                                batch,
+                                slices.stream().map(Submission::admission).toList()))));
         group.runFor(SECOND / 10);
         return honest.heldBytes > heldBefore;
     }

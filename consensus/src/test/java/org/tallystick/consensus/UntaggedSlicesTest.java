@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.governance.SetPublisherBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.inspect.Verdict;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 

@@ -119,14 +119,16 @@ class PublisherIdsTest extends Story {
         exchange.runFor(10 * MINUTE);
         exchange.startAll();
         // The first answer that it hears comes when even its row has gone.
-        sender.process.loseAnswers(answer -> answer instanceof ToClient.Logged || answer instanceof ToClient.FinalSequence);
+        sender.process.loseAnswers(
+                answer -> answer instanceof ToClient.Logged || answer instanceof ToClient.FinalSequence);
         runUntilNoRowIsLeft(releases);
         sender.process.loseAnswers(_ -> false);
         sender.await();
 
         assertThat(sender.receipts.keySet())
                 .containsExactly("acknowledged", "logged, but not acknowledged", "sent to nobody", "still queued");
-        List<PublisherId> ids = sender.receipts.values().stream().map(Receipt::publisher).toList();
+        List<PublisherId> ids =
+                sender.receipts.values().stream().map(Receipt::publisher).toList();
         assertThat(ids).containsExactly(ids.get(0), ids.get(0), ids.get(2), ids.get(2));
         assertThat(ids.get(2)).isNotEqualTo(ids.get(0));
         assertHappened(Lie.FALSE_FINAL_SEQUENCE);
@@ -153,7 +155,8 @@ class PublisherIdsTest extends Story {
     @Test
     void aFixedIdStillGetsItsReceiptsAfterItsExpiryAndProofThatTheRestIsNotLogged() {
         PublisherOptions fixed = PublisherOptions.DEFAULT.withId(7, nowMillis() + 30_000);
-        Receipt original = receiptOf(new Sender(exchange, teller, fixed).send(releases, 0, "in time").await(), "in time");
+        Receipt original = receiptOf(
+                new Sender(exchange, teller, fixed).send(releases, 0, "in time").await(), "in time");
         runUntilNoRowIsLeft(releases);
 
         Sender restarted = new Sender(exchange, teller, fixed)
@@ -192,12 +195,15 @@ class PublisherIdsTest extends Story {
     @EnumSource
     void aLeaderCannotReplayASliceOnceItsRowAndItsRecordsAreGoneAndEveryoneHasRestarted(Ending ending) {
         Topic brief = topicOf("brief", 1, new Retention(10_000, Retention.UNLIMITED));
-        PublisherOptions options = PublisherOptions.DEFAULT.withId(7, ending == Ending.EXPIRY ? nowMillis() + 20_000 : 0);
-        Receipt original = receiptOf(new Sender(exchange, teller, options).send(brief, 0, "once").await(), "once");
+        PublisherOptions options =
+                PublisherOptions.DEFAULT.withId(7, ending == Ending.EXPIRY ? nowMillis() + 20_000 : 0);
+        Receipt original = receiptOf(
+                new Sender(exchange, teller, options).send(brief, 0, "once").await(), "once");
         String app = teller.credential().app().name();
         switch (ending) {
             case EXPIRY -> {}
-            case REVOCATION_OF_THE_KEY -> enact(new Revoke(bank(), app, teller.keys().signing().verifyingKey()));
+            case REVOCATION_OF_THE_KEY ->
+                enact(new Revoke(bank(), app, teller.keys().signing().verifyingKey()));
             case REVOCATION_OF_THE_NAME -> enact(new Revoke(bank(), app, null));
             case RETIREMENT -> enact(new RetirePublishers(bank(), app, 5, 9));
         }
@@ -222,7 +228,8 @@ class PublisherIdsTest extends Story {
         exchange.runUntilAppsAreDone();
 
         assertThat(replays).isNotEmpty();
-        assertThat(exchange.stage().auditor().apps().endOffset(brief.partitionId(0))).isEqualTo(2);
+        assertThat(exchange.stage().auditor().apps().endOffset(brief.partitionId(0)))
+                .isEqualTo(2);
     }
 
     @Test
@@ -267,7 +274,9 @@ class PublisherIdsTest extends Story {
     @Test
     void aMemberThatLostItsDiskTakesUpATableFromWhichRowsHaveGone() {
         Topic brief = topicOf("brief", 1, new Retention(10_000, Retention.UNLIMITED));
-        new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000)).send(brief, 0, "old").await();
+        new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000))
+                .send(brief, 0, "old")
+                .await();
         desk.publish(brief, 0, "kept", 10);
         exchange.runUntilExpired(brief);
         Machine absent = member(INSURER);
@@ -279,7 +288,8 @@ class PublisherIdsTest extends Story {
         members(SOUTH_PORT, SHIPPING_LINE).forEach(Machine::cutPower);
 
         // Each checkpoint now needs its vote, so its table is the others'.
-        assertThat(exchange.reaches(() -> rowsOf(brief).size() == 1, 3 * MINUTE)).isTrue();
+        assertThat(exchange.reaches(() -> rowsOf(brief).size() == 1, 3 * MINUTE))
+                .isTrue();
         desk.publish(brief, 0, "after", 10);
         exchange.runUntilAppsAreDone();
         exchange.runUntilExpired(brief);
@@ -293,7 +303,8 @@ class PublisherIdsTest extends Story {
                 .send(releases, 0, "expiring")
                 .await();
 
-        assertThat(exchange.reaches(() -> rowsOf(releases).size() == 1, 10 * MINUTE)).isTrue();
+        assertThat(exchange.reaches(() -> rowsOf(releases).size() == 1, 10 * MINUTE))
+                .isTrue();
 
         assertThat(rowsOf(releases).getFirst().key().isNamed()).isTrue();
         assertHappened(Lie.CHECKPOINT_REMOVES_OTHER_ROWS);
@@ -337,7 +348,10 @@ class PublisherIdsTest extends Story {
     }
 
     private static List<PublisherId> idsOf(Sender sender) {
-        return sender.receipts.values().stream().map(Receipt::publisher).distinct().toList();
+        return sender.receipts.values().stream()
+                .map(Receipt::publisher)
+                .distinct()
+                .toList();
     }
 
     private static Receipt receiptOf(Sender sender, String text) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.log.RowRemoval;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
@@ -139,8 +139,8 @@ final class CertifiedLog {
 
     CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
         int height = of(partition).size();
-        var checkpoint =
-                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
+        var checkpoint = new Checkpoint(
+                snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
                 roster.group(0).quorum());

@@ -46,9 +46,11 @@ class FinalSequenceTest {
         var proof = new FinalSequenceProof(rows, checkpointAt(expiry, expiry - 1));
 
         assertThat(verifier.verify(proof, publisher)).isEqualTo(1);
-        assertThat(verifier.verify(proof, new PublisherId(publisher.app(), 1, expiry))).isZero();
+        assertThat(verifier.verify(proof, new PublisherId(publisher.app(), 1, expiry)))
+                .isZero();
         assertThatThrownBy(() -> verifier.verify(
-                        new FinalSequenceProof(new MemberRows(rows.hashes(), List.of()), proof.checkpoint()), publisher))
+                        new FinalSequenceProof(new MemberRows(rows.hashes(), List.of()), proof.checkpoint()),
+                        publisher))
                 .hasMessageContaining("not the checkpoint's");
     }
 

@@ -13,7 +13,8 @@ import org.tallystick.ledger.roster.AppId;
 
 class PublisherRulesTest {
     private static final PublicKeys KEYS = PrivateKeys.generate(new Random(1)).publicKeys();
-    private static final PublicKeys OTHER_KEYS = PrivateKeys.generate(new Random(2)).publicKeys();
+    private static final PublicKeys OTHER_KEYS =
+            PrivateKeys.generate(new Random(2)).publicKeys();
     private static final AppId DESK = new AppId(1, "desk", KEYS);
 
     private final PublisherRules rules = new PublisherRules();
@@ -39,7 +40,8 @@ class PublisherRulesTest {
     void retiringEveryAppsInstancesLeavesOtherSeatsAndExpiringIdsAlone() {
         rules.add(new RetirePublishers("bank", RetirePublishers.EVERY_APP, 0, PublisherId.INSTANCES - 1), 1, 10);
 
-        assertThat(endOf(new AppId(1, "any", OTHER_KEYS), PublisherId.INSTANCES - 1, 0)).isEqualTo(10);
+        assertThat(endOf(new AppId(1, "any", OTHER_KEYS), PublisherId.INSTANCES - 1, 0))
+                .isEqualTo(10);
         assertThat(endOf(DESK, 2, 5000)).isEqualTo(NEVER);
         assertThat(endOf(new AppId(0, "desk", KEYS), 2, 0)).isEqualTo(NEVER);
     }

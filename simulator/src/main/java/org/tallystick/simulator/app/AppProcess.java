@@ -1,12 +1,12 @@
 package org.tallystick.simulator.app;
 
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.engine.Identity;

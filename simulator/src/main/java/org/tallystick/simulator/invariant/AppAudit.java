@@ -1,6 +1,5 @@
 package org.tallystick.simulator.invariant;
 
-import org.tallystick.ledger.roster.AppId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +20,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;

@@ -1,25 +1,25 @@
 package org.tallystick.simulator.lie;
 
-import java.util.stream.Stream;
-import org.tallystick.ledger.log.RowRemoval;
-import org.tallystick.ledger.proof.FinalSequenceProof;
-import org.tallystick.ledger.log.MemberRows;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.MemberRows;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
@@ -90,13 +90,17 @@ final class RetentionLies implements Tactics {
         }
         if (liar.tells(Lie.CHECKPOINT_FORGETS_PUBLISHERS)) {
             var blank = new Snapshot(here.head(), here.totalBytes(), here.historyRoot(), 0, Accumulator.EMPTY_ROOT);
-            return Forger.checkpoint(batch, time, new Checkpoint(blank, real.start(), real.retention(), real.removal()));
+            return Forger.checkpoint(
+                    batch, time, new Checkpoint(blank, real.start(), real.retention(), real.removal()));
         }
         if (here.publishers() > 0 && liar.tells(Lie.CHECKPOINT_REMOVES_OTHER_ROWS)) {
             var rows = (BitSet) real.removal().rows().clone();
             rows.flip(gang.dice.nextInt(here.publishers()));
             return Forger.checkpoint(
-                    batch, time, new Checkpoint(here, real.start(), real.retention(), real.removal().with(rows)));
+                    batch,
+                    time,
+                    new Checkpoint(
+                            here, real.start(), real.retention(), real.removal().with(rows)));
         }
         return batch;
     }
@@ -151,7 +155,8 @@ final class RetentionLies implements Tactics {
                     case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real)
                     when real != null && liar.tells(Lie.FALSE_FINAL_SEQUENCE) -> {
                         var none = new MemberRows(real.rows().hashes(), List.of());
-                        yield new ToClient.FinalSequence(id, partition, new FinalSequenceProof(none, real.checkpoint()));
+                        yield new ToClient.FinalSequence(
+                                id, partition, new FinalSequenceProof(none, real.checkpoint()));
                     }
                     default -> answer;
                 });
