@@ -59,6 +59,9 @@ final class Requests {
             refuse(request, Refusal.DISK_FULL);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
+        } else if (isFull(partition, request)) {
+            // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
+            refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
                 || request.slice().isIssuedAfter(context.epochs.at(partitions.governanceHeightToPropose()))
                 || !partitions.rights.allows(

@@ -26,36 +26,10 @@ final class RowBudget {
     private final int budget;
     private final boolean isGovernance;
 
-    /** For each member that has been asked about. */
-    private final Map<Integer, Use> uses = new HashMap<>();
-
-    private final class Use {
-        private final long courierName;
-        private final Map<Credential, Integer> byCredential = new HashMap<>();
-        private int byCouriers;
-        private int byOthers;
-
-        Use(int member) {
-            courierName = isGovernance ? RowKey.nameOf(member, Courier.NAME) : -1;
-            rows.forEachRowOf(member, row -> {
-                if (rows.get(row, column) != 0) {
-                    count(rows.key(row));
-                }
-            });
-        }
-
-        void count(RowKey key) {
-            byCredential.merge(new Credential(key.name(), key.signer()), 1, Integer::sum);
-            byCouriers += key.name() == courierName ? 1 : 0;
-            byOthers += key.name() == courierName ? 0 : 1;
-        }
-
-        boolean hasRoomFor(RowKey key) {
-            return (key.name() == courierName ? byCouriers : byOthers) < budget
-                    && byCredential.getOrDefault(new Credential(key.name(), key.signer()), 0)
-                            < PublisherRules.budgetOfOneApp(budget);
-        }
-    }
+    // The rows in use, for those that have been asked about. A courier's budget is under the complement of its member's
+    // number.
+    private final Map<Integer, Integer> byMember = new HashMap<>();
+    private final Map<Credential, Integer> byCredential = new HashMap<>();
 
     /** @param column is not 0 in the rows that count */
     RowBudget(SequenceTable rows, int column, int budget, boolean isGovernance) {
@@ -68,11 +42,21 @@ final class RowBudget {
     /** Counts an ID that has no row yet, unless there is no room for it. */
     boolean admit(PublisherId publisher) {
         RowKey key = publisher.rowKey();
-        Use use = uses.computeIfAbsent(key.member(), Use::new);
-        boolean hasRoom = use.hasRoomFor(key);
+        int member = key.member();
+        int share = isGovernance && Courier.is(publisher.app()) ? ~member : member;
+        var credential = new Credential(key.name(), key.signer());
+        int ofMember = byMember.computeIfAbsent(
+                share, _ -> share < 0 ? ofCouriers(member) : rows.countOfMember(member, column) - ofCouriers(member));
+        int ofApp = byCredential.computeIfAbsent(credential, _ -> rows.countOfCredential(key, column));
+        boolean hasRoom = ofMember < budget && ofApp < PublisherRules.budgetOfOneApp(budget);
         if (hasRoom) {
-            use.count(key);
+            byMember.put(share, ofMember + 1);
+            byCredential.put(credential, ofApp + 1);
         }
         return hasRoom;
+    }
+
+    private int ofCouriers(int member) {
+        return isGovernance ? rows.countOfName(RowKey.nameOf(member, Courier.NAME), column) : 0;
     }
 }

@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.AppId;
 
 /** Voters, and not only an honest leader, hold publisher IDs to their lives and their budgets. */
 class PublisherLimitsTest {
@@ -55,6 +61,17 @@ class PublisherLimitsTest {
 
         assertThat(honest.height(partition)).isZero();
         assertThat(honest.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void appsThatFillTheirMembersBudgetInTheGovernanceLogLeaveItsCourierRoom() {
+        var rows = new SequenceTable(List.of());
+        var budget = new RowBudget(rows, SequenceTable.NEXT, 4, true);
+        PublicKeys keys = group.publisher(0).app().keys();
+
+        assertThat(Stream.of("a", "a", "a", "b", "b", "c", Courier.NAME, Courier.NAME, Courier.NAME)
+                        .map(name -> budget.admit(new PublisherId(new AppId(LIAR, name, keys), 0))))
+                .containsExactly(true, true, false, true, true, false, true, true, false);
     }
 
     private List<Submission> expiringIn(int partition, long millis) {

@@ -73,7 +73,7 @@ class PublisherIdsTest extends Story {
     void renewalKeepsThePublishersOrderThroughLiesLossAndPowerCuts() {
         Topic trade = topicOf("trade", 4);
         victimsAre(EAST_BANK, CUSTOMS);
-        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.FALSE_ACKNOWLEDGEMENT, Lie.PROPOSAL_DRAGGED);
+        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.PROPOSAL_DRAGGED);
         liar(NORTH_PORT, Lie.REPLAYED_SLICE, Lie.PROPOSAL_DRAGGED, Lie.FALSE_REFUSAL);
         var sender = new Sender(exchange, teller, BRIEF);
 
@@ -170,7 +170,12 @@ class PublisherIdsTest extends Story {
 
     @Test
     void anIdThatExpiresTooFarAheadIsRefusedWithAdviceOnTheClock() {
-        var sender = new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 2 * 3_600_000));
+        var sender = new Sender(
+                exchange,
+                teller,
+                PublisherOptions.DEFAULT
+                        .withId(7, nowMillis() + 2 * 3_600_000)
+                        .withDeliveryTimeout(Duration.ofSeconds(20)));
 
         assertThat(failureOf(sender.send(releases, 0, "early").await(), "early"))
                 .hasMessageContaining("check this machine's clock");

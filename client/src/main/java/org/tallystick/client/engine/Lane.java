@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -404,20 +403,12 @@ final class Lane extends Line.Item<Lane> {
             case NOT_AUTHENTIC -> true;
             case SEQUENCE_GAP -> flight.maySkip;
             case OVER_QUOTA -> provenNextSequence == 0 || flight.header.partition() == Catalog.GOVERNANCE_PARTITION;
-            case ID_EXPIRED -> !outbox.mayHaveExpired(publisher);
             default -> false;
         };
     }
 
     /** Gives up a slice that f+1 members refuse, which is alone in the pipeline. */
     void onRefused(Flight flight, Refusal reason) {
-        if (reason == Refusal.ID_EXPIRED) {
-            giveUp(Outcomes.unknown(
-                    "The members say that the publisher ID has expired, or expires over an hour from now."
-                            + " Its expiry is " + Instant.ofEpochMilli(publisher.expiresAtMillis())
-                            + ": check this machine's clock"));
-            return;
-        }
         // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
         session++;
         ClientException error = reason == Refusal.SEQUENCE_GAP
@@ -431,7 +422,7 @@ final class Lane extends Line.Item<Lane> {
 
     private String overQuota() {
         return "This app or its member has used up its budget of publisher IDs in the partition, so the message was not"
-                + " published. An expiring ID is given back within 2 minutes of its expiry, which is "
+                + " published. (Only a member that has kept it could still log it, once, when there is room.) An expiring ID is given back within 2 minutes of its expiry, which is "
                 + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
                 + " minutes after its first use by default, and an hour at"
                 + " most. A named ID is given back by `tally propose retire-publishers`, and all of an app's by revoking"

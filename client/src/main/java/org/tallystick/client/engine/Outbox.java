@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -276,6 +277,13 @@ final class Outbox implements Traffic {
             flight.lane
                     .inquiry(lane -> new ExpiryInquiry(context, route, denials, lane))
                     .ask();
+        } else if (reason == Refusal.ID_EXPIRED && route.uses(from)) {
+            // Any number of members' clocks may be wrong for a while, so their word ends no message.
+            outcomes.blame(
+                    context.roster.memberName(from.member) + " says that the publisher ID has expired, or expires over"
+                            + " an hour from now. Its expiry is "
+                            + Instant.ofEpochMilli(flight.header.publisher().expiresAtMillis())
+                            + ": check this machine's clock");
         } else if (reason == Refusal.THROTTLED && route.uses(from)) {
             outcomes.blame(context.roster.memberName(from.member)
                     + " says that this app or its member is over its agreed rate: see `tally limit list`");
@@ -303,7 +311,7 @@ final class Outbox implements Traffic {
     }
 
     /** By this client's clock, allowing for others that run ahead of it. */
-    boolean mayHaveExpired(PublisherId publisher) {
+    private boolean mayHaveExpired(PublisherId publisher) {
         return publisher.isExpiredAt(context.wallMillis + ExpiryInquiry.MARGIN_MILLIS);
     }
 

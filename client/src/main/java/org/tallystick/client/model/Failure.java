@@ -35,7 +35,7 @@ public enum Failure {
     RECEIPT_EXPIRED,
     /**
      * f+1 members say that the app or its member has used up its budget in the partition. The message is not in the log. Only a
-     * lying member that has kept it could put it there later, at most once.
+     * member that has kept it could put it there later, at most once.
      */
     OVER_QUOTA,
     /** The publisher's fixed ID has expired. The message is not in the log and never will be. Proven. */

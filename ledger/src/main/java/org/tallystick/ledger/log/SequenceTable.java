@@ -216,6 +216,36 @@ public final class SequenceTable implements Encodable {
         }
     }
 
+    /** How many of the member's rows are not 0 in this column. */
+    public int countOfMember(int member, int column) {
+        return count(member, 0, rowsOf(member).length / width, column);
+    }
+
+    /** The same for the rows with this name. */
+    public int countOfName(long name, int column) {
+        return count(new RowKey(name, 0, 0, 0), new RowKey(name, -1, -1, -1), column);
+    }
+
+    /** The same for the rows with this key's name and signer. */
+    public int countOfCredential(RowKey key, int column) {
+        return count(new RowKey(key.name(), key.signer(), 0, 0), new RowKey(key.name(), key.signer(), -1, -1), column);
+    }
+
+    private int count(RowKey first, RowKey last, int column) {
+        int from = placeOf(first);
+        int to = placeOf(last);
+        return count(first.member(), from < 0 ? ~from : from, to < 0 ? ~to : to + 1, column);
+    }
+
+    private int count(int member, int fromPlace, int toPlace, int column) {
+        long[] cells = rowsOf(member);
+        int count = 0;
+        for (int place = fromPlace; place < toPlace; place++) {
+            count += cells[place * width + column] == 0 ? 0 : 1;
+        }
+        return count;
+    }
+
     /** Goes through the rows at these places, counting only those in which the column is not 0. */
     public void forEachAt(BitSet places, int column, IntConsumer action) {
         int[] place = {0};
