@@ -50,12 +50,12 @@ final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
+        long epochBeganAt = context.epochs.beginningAt(height);
         return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
                 && Objects.requireNonNull(batch.checkpoint())
-                        .equals(partition.chain.checkpointAt(
-                                time, height, retention, context.epochs.beginningAt(height)));
+                        .equals(partition.chain.checkpointAt(time, height, retention, epochBeganAt));
     }
 
     void tick() {

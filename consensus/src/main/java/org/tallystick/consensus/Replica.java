@@ -394,6 +394,11 @@ public final class Replica {
                 Arrays.stream(led).boxed().toList());
     }
 
+    /** By member. */
+    public List<PublisherIdsInUse> publisherIdsInUse() {
+        return PublisherIdsInUse.in(partitions.all(), context.seat.size());
+    }
+
     public Leadership leadership() {
         return Leadership.of(partitions.all());
     }

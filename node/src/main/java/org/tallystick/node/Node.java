@@ -36,6 +36,7 @@ import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.upkeep.PublisherIdGauges;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.node.upkeep.SpaceWatch;
@@ -164,6 +165,7 @@ public final class Node implements AutoCloseable {
         ChildLinks children = own(new ChildLinks(history, statistics), ChildLinks::close);
         var parents = new ParentLinks(seat, self, inspector, peerLoops, replicaThread.newInbox(), statistics);
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
+        new PublisherIdGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         keeper.report(watch, replicaThread.newInbox(), statistics);

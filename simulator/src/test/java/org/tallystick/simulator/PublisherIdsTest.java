@@ -80,14 +80,12 @@ class PublisherIdsTest extends Story {
         int sent = 0;
         for (int second = 0; second < 320; second++) {
             // Each renewal falls in a spell in which nothing can be certified, so both IDs have messages waiting.
-            if (second == 145) {
-                exchange.cutPowerEverywhere();
-            } else if (second == 160) {
-                exchange.startAll();
-            } else if (second == 295) {
-                loseVotes(Phase.ATTEST, exchange.machines());
-            } else if (second == 310) {
-                exchange.network().heal();
+            switch (second) {
+                case 145 -> exchange.cutPowerEverywhere();
+                case 160 -> exchange.startAll();
+                case 295 -> loseVotes(Phase.ATTEST, exchange.machines());
+                case 310 -> exchange.network().heal();
+                default -> {}
             }
             for (int index = 0; index < trade.partitionCount(); index++) {
                 sender.send(trade, index, "trade " + sent++);

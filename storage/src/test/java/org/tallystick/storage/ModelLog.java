@@ -91,7 +91,8 @@ final class ModelLog {
             batch.slices()
                     .forEach(slice ->
                             states.put(slice.header().publisher().rowKey(), SequenceState.after(slice.header())));
-            if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+            Checkpoint checkpoint = batch.checkpoint();
+            if (checkpoint != null) {
                 List<RowKey> keys = List.copyOf(states.keySet());
                 checkpoint.removal().rows().stream().forEach(place -> states.remove(keys.get(place)));
             }
@@ -156,7 +157,8 @@ final class ModelLog {
                                     other.checkpoint() != null && other.header().timeMillis() >= time)
                             .map(Batch::height)
                             .findFirst());
-            if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+            Checkpoint checkpoint = batch.checkpoint();
+            if (checkpoint != null) {
                 assertThat(history.sequencesBefore(partition, batch.height()).map(SequenceTable::root))
                         .contains(checkpoint.here().sequencesRoot());
             }

@@ -157,7 +157,7 @@ class ClientLibraryTest {
         try (TallyClient client = runtime.connect(exchange.folder().issue(0, "brief"), ClientOptions.DEFAULT)) {
             client.createTopic("brief", 1, new Retention(Retention.UNLIMITED, Limits.KIB))
                     .join();
-            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
             OutgoingMessage message = OutgoingMessage.of("brief", new byte[600]).withPartition(0);
             Receipt last = publisher.send(message).join();
             while (publisher

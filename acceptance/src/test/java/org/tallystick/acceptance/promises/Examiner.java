@@ -81,7 +81,7 @@ final class Examiner implements AutoCloseable {
             var warnings = new LastStanding();
             try (var client = trial.connect(
                     app, ClientOptions.DEFAULT.withOnlyMember(member).withListener(warnings))) {
-                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
                 var answers = acknowledged.keySet().stream()
                         .map(partition -> publisher
                                 .nextSequence(partition)

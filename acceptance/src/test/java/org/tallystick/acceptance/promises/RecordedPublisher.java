@@ -40,9 +40,10 @@ final class RecordedPublisher {
         this.trial = trial;
         this.app = app;
         this.options = options;
-        this.publisherOptions = publisherOptions;
+        // It resends under sequence numbers, and resumes after a restart.
+        this.publisherOptions = publisherOptions.withInstance(0);
         this.client = trial.connect(app, options);
-        this.publisher = client.newPublisher(publisherOptions);
+        this.publisher = client.newPublisher(this.publisherOptions);
     }
 
     Identity app() {

@@ -210,15 +210,20 @@ public final class SequenceTable implements Encodable {
     }
 
     public void forEachRowOf(int member, IntConsumer action) {
-        int count = rowsOf(member).length / width;
+        int count = rowsHeldFor(member);
         for (int place = 0; place < count; place++) {
             action.accept(member << PLACE_BITS | place);
         }
     }
 
+    /** All that take memory. */
+    public int rowsHeldFor(int member) {
+        return rowsOf(member).length / width;
+    }
+
     /** How many of the member's rows are not 0 in this column. */
     public int countOfMember(int member, int column) {
-        return count(member, 0, rowsOf(member).length / width, column);
+        return count(member, 0, rowsHeldFor(member), column);
     }
 
     /** The same for the rows with this name. */

@@ -26,7 +26,7 @@ public final class JournalScanner {
     private final AppNumbers apps;
     private final NavigableMap<Integer, Long> sizes;
 
-    /** @param publishers as of the frame before the one that is decoded */
+    /** @param apps as of the frame before the one that is decoded */
     public JournalScanner(Disk disk, Stamp stamp, AppNumbers apps) throws IOException {
         this.apps = apps;
         this.disk = disk;

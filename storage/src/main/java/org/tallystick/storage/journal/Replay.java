@@ -32,7 +32,7 @@ public final class Replay {
         this.lastRead = after;
     }
 
-    /** Null after the last. Apply each frame before asking for the next, which may use the numbers that it gives publishers. */
+    /** Null after the last. Apply each frame before asking for the next, which may use the numbers that it gives apps. */
     public @Nullable Frame next() throws IOException {
         readAhead();
         Pending next = ahead.poll();
@@ -44,7 +44,7 @@ public final class Replay {
         try {
             return next.decoding.get();
         } catch (ExecutionException _) {
-            // It may only have been tried before its publishers had their numbers. Any other failure comes again.
+            // It may only have been tried before its apps had their numbers. Any other failure comes again.
             return scanner.decode(next.read);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,0 +1,32 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How much one member's apps have used of their budgets of publisher IDs, in the partitions that this node hosts.
+ *
+ * @param fullestPercent in the partition where it is most. One app is refused from 50 on, if it has all of them
+ */
+public record PublisherIdsInUse(long rows, long budget, long fullestPercent) {
+    /** By member. */
+    static List<PublisherIdsInUse> in(List<Partition> partitions, int members) {
+        long[] rows = new long[members];
+        long[] fullest = new long[members];
+        long budgets = 0;
+        for (Partition partition : partitions) {
+            Sequences sequences = partition.chain.sequences();
+            int budget = sequences.budgetAt(Long.MAX_VALUE);
+            budgets += budget;
+            for (int member = 0; member < members; member++) {
+                int held = sequences.tableAtTip().rowsHeldFor(member);
+                rows[member] += held;
+                fullest[member] = Math.max(fullest[member], 100L * held / budget);
+            }
+        }
+        long budget = budgets;
+        return IntStream.range(0, members)
+                .mapToObj(member -> new PublisherIdsInUse(rows[member], budget, fullest[member]))
+                .toList();
+    }
+}
