@@ -6,6 +6,7 @@ export interface Peer {
   name: string;
   address: string;
   isHeard: boolean;
+  isVoting: boolean;
   isShunned: boolean;
   offences: number;
   isProvenLiar: boolean;
@@ -36,6 +37,7 @@ export interface Overview {
   quorum: number;
   nowMillis: number;
   problem: string | null;
+  halt: string | null;
   governanceHeight: number;
   cases: number;
   members: Peer[];
@@ -59,7 +61,7 @@ export interface Topic {
 
 export interface Proposal {
   number: number;
-  state: "OPEN" | "ENACTED" | "REJECTED" | "EXPIRED" | "FAILED";
+  state: "OPEN" | "APPROVED" | "ENACTED" | "REJECTED" | "EXPIRED" | "FAILED";
   proposer: string;
   reason: string;
   proposedAtMillis: number;

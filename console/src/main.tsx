@@ -49,7 +49,7 @@ function Console({ live, error }: { live: Live; error?: string }) {
   const roster = useRoster(live);
   const [drops, add] = useDrops(() => (location.hash = "#/verify"));
   const badges: Record<string, number> = {
-    governance: proposals.filter((proposal) => proposal.state === "OPEN").length,
+    governance: proposals.filter((proposal) => proposal.state === "OPEN" || proposal.state === "APPROVED").length,
     evidence: live.cases,
   };
   const currentTab = page === "partition" ? "topics" : page;
@@ -78,7 +78,8 @@ function Console({ live, error }: { live: Live; error?: string }) {
       </header>
       <main class={error && page !== "verify" ? "stale" : ""}>
         {error && <p class="notice bad">{error} What you see is the last that it said.</p>}
-        {!error && live.problem && <p class="notice warn">This node is not ready. {live.problem}</p>}
+        {!error && live.halt && <p class="notice bad">This group is halted. {live.halt}</p>}
+        {!error && !live.halt && live.problem && <p class="notice warn">This node is not ready. {live.problem}</p>}
         {!error && governance.error && <p class="notice warn">Cannot read the governance log. {governance.error}</p>}
         {page === "overview" && <OverviewPage live={live} topics={topics} />}
         {page === "topics" && !subject && <Topics topics={topics} />}

@@ -12,6 +12,8 @@ function healthOf(peer: Peer, isSelf: boolean, live: Live): [string, Tone] {
   if (peer.isProvenLiar) return [peer.isHeard ? "proven to have lied" : "has lied, and is silent", "bad"];
   if (!peer.isHeard) return ["silent", "bad"];
   if (peer.offences > 0) return [count(peer.offences, "bad message"), "warn"];
+  if (!peer.isVoting) return ["does not vote", "warn"];
+  if (live.halt) return ["heard, but halted", "warn"];
   if (isSelf && live.problem) return ["not ready", "warn"];
   return peer.isShunned ? ["may not lead", "warn"] : ["healthy", "good"];
 }
@@ -28,8 +30,8 @@ function Figure(props: { name: string; value: string; note: string; tone?: Tone 
 
 function Figures({ live }: { live: Live }) {
   const { members, quorum, counters, leadership } = live;
-  const heard = members.filter((member) => member.isHeard).length;
-  const spare = heard - quorum;
+  const voters = members.filter((member) => member.isVoting).length;
+  const spare = voters - quorum;
   const sum = (seconds: Second[], of: (second: Second) => number) => seconds.reduce((sum, it) => sum + of(it), 0);
   const latest = live.seconds.slice(-3);
   const timed = latest.findLast((second) => second.batchP99Millis !== null);
@@ -38,10 +40,10 @@ function Figures({ live }: { live: Live }) {
   return (
     <div class="figures">
       <Figure
-        name="Members heard"
-        value={`${heard} of ${members.length}`}
+        name="Members voting"
+        value={`${voters} of ${members.length}`}
         note={spare < 0 ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
-        tone={spare < 0 ? "bad" : heard < members.length ? "warn" : "good"}
+        tone={spare < 0 || live.halt ? "bad" : voters < members.length ? "warn" : "good"}
       />
       <Figure
         name="Messages a second"
@@ -51,7 +53,9 @@ function Figures({ live }: { live: Live }) {
       <Figure
         name="Time to certify, p99"
         value={timed ? duration(timed.batchP99Millis!) : "–"}
-        note={timed ? `median ${duration(timed.batchMedianMillis!)}` : "no traffic"}
+        note={
+          timed ? `median ${duration(timed.batchMedianMillis!)}` : live.halt ? "nothing is certified" : "no traffic"
+        }
       />
       <Figure
         name="Leader changes in 10 s"

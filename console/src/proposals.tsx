@@ -3,7 +3,7 @@ import { count, duration, moment } from "./format.js";
 import type { Live } from "./live.js";
 import { visible } from "./payload.js";
 
-const TONES = { OPEN: "warn", ENACTED: "good", REJECTED: "bad", FAILED: "bad", EXPIRED: "" };
+const TONES = { OPEN: "warn", APPROVED: "warn", ENACTED: "good", REJECTED: "bad", FAILED: "bad", EXPIRED: "" };
 
 function ProposalCard({ proposal, live }: { proposal: Proposal; live: Live }) {
   const { state, approvals, rejections } = proposal;
@@ -50,6 +50,12 @@ function ProposalCard({ proposal, live }: { proposal: Proposal; live: Live }) {
           It has {approvals.length} of the {live.quorum} approvals that it needs, and expires in{" "}
           {duration(Math.max(0, proposal.expiresAtMillis - live.nowMillis))}. Members vote with{" "}
           <code>tally proposal</code>.
+        </p>
+      )}
+      {state === "APPROVED" && (
+        <p class="warn">
+          The roster has not changed yet, and the old keys still count. It changes with{" "}
+          <code>tally roster enact {proposal.number}</code>, which must come before {moment(proposal.expiresAtMillis)}.
         </p>
       )}
     </article>

@@ -54,11 +54,30 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickNodeCutOff, exp_alerts: []}
 
-  - name: TallystickNoMemberToSpare fires
+  - name: TallystickGroupHalted fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_halted{member="a",group="1"}', values: 0x9 1x50}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: TallystickGroupHalted
+        exp_alerts:
+          - exp_labels: {severity: critical, member: a, group: "1"}
+            exp_annotations: {summary: "a sees that group 1 does not certify what is published.", runbook: "docs/operations.md#tallystickgrouphalted"}
+  - name: TallystickGroupHalted stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_halted{member="a",group="1"}', values: 0 1 0x58}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TallystickGroupHalted, exp_alerts: []}
+      - {eval_time: 45m, alertname: TallystickGroupHalted, exp_alerts: []}
+
+  - name: TallystickNoMemberToSpare fires, also if the other member is heard
     interval: 1m
     input_series:
       - {series: 'tallystick_peers_alive{member="a",group="0",peer="a"}', values: 1x60}
-      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 0x60}
+      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 1x60}
+      - {series: 'tallystick_voters{member="a",group="0"}', values: 1x60}
       - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
     alert_rule_test:
       - eval_time: 45m
@@ -69,8 +88,7 @@ tests:
   - name: TallystickNoMemberToSpare stays quiet
     interval: 1m
     input_series:
-      - {series: 'tallystick_peers_alive{member="a",group="0",peer="a"}', values: 1x60}
-      - {series: 'tallystick_peers_alive{member="a",group="0",peer="b"}', values: 1x60}
+      - {series: 'tallystick_voters{member="a",group="0"}', values: 2x60}
       - {series: 'tallystick_quorum{member="a",group="0"}', values: 1x60}
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickNoMemberToSpare, exp_alerts: []}

@@ -27,8 +27,16 @@ groups:
           summary: "The node of {{ $labels.member }} cannot reach a quorum."
           runbook: docs/operations.md#tallysticknodecutoff
 
+      - alert: TallystickGroupHalted
+        expr: tallystick_halted == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} sees that group {{ $labels.group }} does not certify what is published."
+          runbook: docs/operations.md#tallystickgrouphalted
+
       - alert: TallystickNoMemberToSpare
-        expr: sum without (peer) (tallystick_peers_alive) == tallystick_quorum
+        expr: tallystick_voters == tallystick_quorum
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -37,7 +37,11 @@ public enum Fault {
     /** Fires for each message of a flood of bad signatures that never pauses. */
     FORGE,
     /** Fires for each proposal sent to a peer with a slice that this member had refused as forbidden. */
-    SMUGGLE;
+    SMUGGLE,
+    /** Fires for each status in which the member says that it votes and that nothing waits. */
+    FEIGN_HEALTH,
+    /** Fires for each status in which the member says that all is broken, and accuses everybody. */
+    FEIGN_TROUBLE;
 
     /** The fault that a workload's {@code do} names. */
     public static Fault named(String name) {
@@ -64,6 +68,7 @@ public enum Fault {
         return switch (this) {
             case PAUSE, CRASH, WIPE, RESTART, ISOLATE, SLOW_DISK -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
+            case FEIGN_HEALTH, FEIGN_TROUBLE -> true;
         };
     }
 }

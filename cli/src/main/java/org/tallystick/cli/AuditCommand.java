@@ -10,11 +10,15 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.audit.FolderAudit;
+import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +29,8 @@ import picocli.CommandLine.Parameters;
         name = "audit",
         description = {
             "Verify an export, a stopped node's data folder, or the live members against one another.",
-            "It says where and how anything differs, and exits 0 only if nothing does. It changes nothing in a folder."
+            "It says where and how anything differs, and exits 0 only if nothing does. It changes nothing in a folder.",
+            "Of the live members it reads the topics that the app may read, and lists the others."
         })
 final class AuditCommand implements Callable<Integer> {
     @Parameters(
@@ -77,20 +82,36 @@ final class AuditCommand implements Callable<Integer> {
     }
 
     private int auditMembers() throws IOException, InterruptedException {
-        try (TallyClient client = profile.connect()) {
-            var logs = new ArrayList<AuditedLog>();
-            if (topics.isEmpty()) {
-                logs.add(AuditedLog.GOVERNANCE);
-                client.listTopics().join().topics().forEach(topic -> logs.addAll(AuditedLog.allOf(topic)));
+        ClientProfile auditor = profile.read();
+        try (TallyClient client = profile.connect(auditor)) {
+            // The certified governance log says what may be read. A member's refusal of anything else is a problem.
+            AppId app = auditor.credential().app();
+            List<Topic> wanted = findTopics(client);
+            String member = client.roster().memberName(app.member());
+            var logs = new ArrayList<>(topics.isEmpty() ? List.of(AuditedLog.GOVERNANCE) : List.<AuditedLog>of());
+            var closed = new ArrayList<Topic>();
+            for (Topic topic : wanted) {
+                if (topic.access().readers().includes(member, app.name())) {
+                    logs.addAll(AuditedLog.allOf(topic));
+                } else if (topics.isEmpty()) {
+                    closed.add(topic);
+                } else {
+                    throw new CommandException("Nothing was audited, because " + member + "/" + app.name()
+                            + " may not read " + topic.name() + ". Its readers are "
+                            + topic.access().readers() + ".");
+                }
             }
-            topics.stream().distinct().forEach(name -> logs.addAll(AuditedLog.allOf(Topics.find(client, name, null))));
             try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
                 client.auditor().compare(logs, report);
             }
             Roster roster = client.roster();
             int exitCode = conclude(
                     "the " + roster.members().size() + " members of " + roster.name(),
-                    "Each member served all of it, and all copies are the same.");
+                    "Each member served all of that, and all copies are the same.");
+            for (Topic topic : closed) {
+                System.out.println("NOT AUDITED  " + topic.name() + ", which " + member + "/" + app.name()
+                        + " may not read. Its readers are " + topic.access().readers() + ".");
+            }
             for (Case found : report.summary().cases()) {
                 Files.createDirectories(evidenceFolder.toAbsolutePath());
                 Path file = Files.write(evidenceFolder.resolve(found.fileName()), found.toFile(roster));
@@ -99,6 +120,18 @@ final class AuditCommand implements Callable<Integer> {
             }
             return exitCode;
         }
+    }
+
+    /** With the readers that they have now. */
+    private List<Topic> findTopics(TallyClient client) {
+        topics.forEach(name -> Topics.find(client, name, null));
+        TopicList list = client.listTopics().join();
+        if (list.possiblyStale()) {
+            report.onProblem("No quorum confirmed the governance log, so there may be newer topics or readers.");
+        }
+        return list.topics().stream()
+                .filter(topic -> topics.isEmpty() || topics.contains(topic.name()))
+                .toList();
     }
 
     private int conclude(String what, String ifSound) {

@@ -122,8 +122,21 @@ final class DevCommand implements Callable<Integer> {
                 startGateway(ClientProfile.read(folder.profileFile())).address());
         System.err.println("The console is at http://127.0.0.1:" + console.port() + "/"
                 + (console.port() == CONSOLE_PORT ? "" : ", because port " + CONSOLE_PORT + " is taken."));
+        warnOfForgottenVotes(exchange);
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
                 + folder.profileFile());
+    }
+
+    /** Nodes whose data folders were restored or emptied become current, even if too few are left to vote. */
+    private static void warnOfForgottenVotes(LocalExchange exchange) {
+        for (int node = 0; node < exchange.nodes().size(); node++) {
+            if (exchange.status(node, false)
+                    .filter(status -> status.abstaining() > 0)
+                    .isPresent()) {
+                System.err.println(exchange.node(node).name()
+                        + " does not vote yet. `tally status` says whether publishing works without it.");
+            }
+        }
     }
 
     /** It ends with this process. */

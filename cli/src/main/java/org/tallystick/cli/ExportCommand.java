@@ -39,12 +39,15 @@ final class ExportCommand implements Callable<Integer> {
             description = "The first offset. Default: the oldest that is kept.")
     private @Nullable Long from;
 
-    @Option(
-            names = "--to",
-            paramLabel = "OFFSET",
-            description = "The last offset. Default: the newest. Batches are written whole, so the file may hold"
-                    + " a few messages more at either end.")
+    @Option(names = "--to", paramLabel = "OFFSET", description = "The last offset. Default: the newest.")
     private @Nullable Long to;
+
+    @Option(
+            names = "--allow-extra",
+            paramLabel = "N",
+            description = "Batches are written whole. Let the file disclose up to N messages outside --from and --to."
+                    + " Default: 0.")
+    private long allowedExtra;
 
     @Option(names = "--out", paramLabel = "FILE", required = true, description = "A new file.")
     private Path out = Path.of("");
@@ -53,8 +56,8 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         long first = Objects.requireNonNullElse(from, 0L);
         long last = Math.min(Objects.requireNonNullElse(to, Long.MAX_VALUE), Retention.UNLIMITED);
-        if (first < 0 || last < first) {
-            throw new CommandException("Offsets count from 0, and --to cannot be below --from.");
+        if (first < 0 || last < first || allowedExtra < 0) {
+            throw new CommandException("Offsets and --allow-extra count from 0, and --to cannot be below --from.");
         }
         try (TallyClient client = profile.connect()) {
             Topic found = Topics.find(client, topic, partition);
@@ -64,6 +67,7 @@ final class ExportCommand implements Callable<Integer> {
             }
             var log = AuditedLog.of(found, Objects.requireNonNullElse(partition, 0));
             ChainAudit.Extent extent = export(client, log, first, last + 1);
+            requireConsent(extent, first, last);
             System.out.println("Wrote " + out + ", from " + log.name() + ".\n" + Verdicts.describe(extent));
             return isAllThatWasAsked(extent) ? 0 : 1;
         }
@@ -88,6 +92,24 @@ final class ExportCommand implements Callable<Integer> {
                     "Nothing was written: " + log.name() + " has not reached these offsets, or they have expired.");
         }
         return extent;
+    }
+
+    /** The consent is a number, because a member can choose to end its range at a later certificate. */
+    private void requireConsent(ChainAudit.Extent extent, long first, long last) throws IOException {
+        long firstHeld = extent.first().firstOffset();
+        long lastHeld = extent.last().nextOffset() - 1;
+        long extra = Math.max(0, first - firstHeld) + Math.max(0, lastHeld - last);
+        String disclosure = Text.count(extra, "message") + " that you did not ask for: its batches span the offsets "
+                + firstHeld + " to " + lastHeld + ".";
+        if (extra > allowedExtra) {
+            Files.delete(out);
+            throw new CommandException("Nothing was written, because the file would disclose " + disclosure
+                    + "\nAn export can only hold whole batches. To accept that, pass --allow-extra " + extra
+                    + ". `tally receipt` proves one message, and shows no other.");
+        }
+        if (extra > 0) {
+            System.err.println("The file discloses " + disclosure);
+        }
     }
 
     private boolean isAllThatWasAsked(ChainAudit.Extent extent) {

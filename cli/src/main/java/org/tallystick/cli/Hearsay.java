@@ -49,7 +49,8 @@ record Hearsay(int maxFaulty, List<String> accusers, List<String> shunners, List
         var remarks = new ArrayList<String>();
         boolean isHeard = hearers.size() > maxFaulty;
         if (!accusers.isEmpty()) {
-            remarks.add("has sent forged, malformed or rival messages, according to " + String.join(", ", accusers)
+            remarks.add((accusers.size() > maxFaulty ? "has" : "is said to have")
+                    + " sent forged, malformed or rival messages, according to " + String.join(", ", accusers)
                     + (accusers.size() > maxFaulty
                             ? ". So many cannot all be lying. The messages had no effect. Tell its operator."
                             : ". So few could be lying themselves."));

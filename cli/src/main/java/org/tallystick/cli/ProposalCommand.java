@@ -33,7 +33,8 @@ final class ProposalCommand {
 
     @Command(description = "List the proposals, oldest first.")
     void list(
-            @Option(names = "--open", description = "Only those that await votes.") boolean isOnlyOpen,
+            @Option(names = "--open", description = "Only those that await votes, or `roster enact`.")
+                    boolean isOnlyOpen,
             @Mixin GovernanceOptions governance) {
         governance.read(catalog -> tableOf(catalog, isOnlyOpen)).print();
     }
@@ -42,13 +43,16 @@ final class ProposalCommand {
         var table = new Table("NUMBER", "STATE", "PROPOSER", "FOR", "AGAINST", "CHANGES");
         for (Decision decision : catalog.decisions().all()) {
             Decision.State state = ProposalText.stateOf(decision);
-            if (!isOnlyOpen || state == Decision.State.OPEN) {
+            if (!isOnlyOpen || state.isPending()) {
                 long approvals = decision.voices().stream()
                         .filter(voice -> voice.vote().approves())
                         .count();
                 table.add(
                         decision.number(),
-                        ProposalText.label(state),
+                        ProposalText.label(state)
+                                + (state == Decision.State.APPROVED
+                                        ? ", awaits `roster enact " + decision.number() + "`"
+                                        : ""),
                         decision.proposer(),
                         state == Decision.State.OPEN
                                 ? decision.side(true, catalog.roster()).size()
@@ -72,7 +76,9 @@ final class ProposalCommand {
         System.out.print(text);
     }
 
-    @Command(description = "Approve a proposal for your member. It takes effect with the last approval that it needs.")
+    @Command(
+            description =
+                    "Approve a proposal for your member. It takes effect with the last approval that it needs, but a change of the roster only with `roster enact`.")
     void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin Acting acting) {
         acting.vote(number, true);
     }
@@ -115,6 +121,9 @@ final class ProposalCommand {
             throws InvalidProofException {
         Path copy = governance.historyFile();
         Audit audit;
+        if (copy != null && out != null) {
+            throw new CommandException("Nothing was done: --out saves the live history, so leave out --history.");
+        }
         if (copy != null) {
             audit = HistoryFile.verify(copy, governance.roster());
         } else {

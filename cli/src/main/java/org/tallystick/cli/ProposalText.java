@@ -82,12 +82,14 @@ final class ProposalText {
 
     private static String outcome(Decision decision, Decision.State state) {
         return switch (state) {
+            case APPROVED ->
+                "It has passed, but the roster has NOT changed yet, and the old keys still count.\nBefore "
+                        + time(decision.motion().expiresAtMillis()) + ", run: tally roster enact " + decision.number();
             case ENACTED ->
-                Reseating.isAskedBy(decision.motion())
-                        ? "It has passed. The roster changes with `tally roster enact " + decision.number()
-                                + "`, which must come before "
-                                + time(decision.motion().expiresAtMillis()) + "."
-                        : "It took effect at governance height " + decision.height() + ".";
+                "It took effect at governance height " + decision.height() + "."
+                        + (Reseating.isAskedBy(decision.motion())
+                                ? " `tally roster status` shows whether the change is complete."
+                                : "");
             case FAILED -> "It changed nothing, because " + decision.objection() + ".";
             case OPEN, REJECTED, EXPIRED -> "It changed nothing.";
         };

@@ -1,11 +1,16 @@
 package org.tallystick.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -53,6 +58,12 @@ final class PublishCommand implements Callable<Integer> {
             description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt.")
     private @Nullable Path receipts;
 
+    @Option(names = "--whole", description = "Publish all of stdin as one message, byte for byte.")
+    private boolean isWhole;
+
+    @Option(names = "--any-lines", description = "Split stdin at line feeds even if it is not UTF-8 text.")
+    private boolean splitsAnything;
+
     @Option(names = "--compression", paramLabel = "KIND", description = "none (the default), lz4 or zstd.")
     private Compression compression = Compression.NONE;
 
@@ -76,6 +87,7 @@ final class PublishCommand implements Callable<Integer> {
         if (instance < 0) {
             throw new CommandException("An instance is a number from 0 up.");
         }
+        Input input = openInput();
         if (receipts != null) {
             Files.createDirectories(receipts);
         }
@@ -86,17 +98,38 @@ final class PublishCommand implements Callable<Integer> {
                     .withCompression(compression)
                     .withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
-            Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher));
+            Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
             long acknowledged = awaitOutcomes(topic);
             System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
     }
 
-    private void sendLines(Publisher publisher) {
+    /** The values of the messages, and then null. */
+    private interface Input {
+        byte @Nullable [] next() throws IOException;
+    }
+
+    private Input openInput() throws IOException {
+        if (isWhole && splitsAnything) {
+            throw new CommandException("Give only one of --whole and --any-lines.");
+        }
+        if (!isWhole) {
+            InputStream in =
+                    splitsAnything ? System.in : TextInput.checkedInAdvance(new FileInputStream(FileDescriptor.in));
+            return new Lines(in, Content.MAX_VALUE_BYTES)::next;
+        }
+        byte[] value = System.in.readNBytes(Content.MAX_VALUE_BYTES + 1);
+        if (value.length > Content.MAX_VALUE_BYTES) {
+            throw new CommandException("The input is too large, and nothing was published: a message may have at most "
+                    + Text.count(Content.MAX_VALUE_BYTES, "byte") + ". Publish a reference to it.");
+        }
+        return new ArrayDeque<>(List.of(value))::poll;
+    }
+
+    private void sendLines(Publisher publisher, Input lines) {
         try {
             try {
-                var lines = new Lines(System.in, Content.MAX_VALUE_BYTES);
                 for (byte[] line = lines.next(); line != null; line = lines.next()) {
                     outcomes.put(Optional.of(publisher.send(messageOf(line))));
                 }

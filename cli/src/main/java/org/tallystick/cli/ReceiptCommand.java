@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.LogSpan;
@@ -41,7 +42,7 @@ final class ReceiptCommand implements Callable<Integer> {
                         + span.start().nextOffset() + ", and its next message will get "
                         + span.end().nextOffset() + ".");
             });
-            Files.write(out, receipt.encode());
+            Files.write(out, receipt.encode(), StandardOpenOption.CREATE_NEW);
             System.out.println("Wrote " + out + ". Check it with `tally verify`.");
             return 0;
         }

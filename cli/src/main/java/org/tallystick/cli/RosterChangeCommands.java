@@ -63,7 +63,11 @@ final class RosterChangeCommands {
                 throw new CommandException(
                         "Proposal " + number + " does not change the roster, so it needs no enacting.");
             }
-            if (decision.state() != Decision.State.ENACTED) {
+            if (decision.state() == Decision.State.FAILED) {
+                throw new CommandException(
+                        "Nothing was done. Proposal " + number + " has failed, because " + decision.objection() + ".");
+            }
+            if (decision.state() != Decision.State.APPROVED && decision.state() != Decision.State.ENACTED) {
                 throw new CommandException("Nothing was done, because proposal " + number
                         + " has not passed. It takes the approval of "
                         + catalog.roster().group(0).quorum() + " members: see `tally proposal show " + number + "`.");
@@ -155,6 +159,7 @@ final class RosterChangeCommands {
                     progress = RosterProgress.ask(client);
                 }
                 progress.print();
+                progress.requireQuorumOfAnswers();
                 return progress.unfinishedGroups().isEmpty() ? 0 : 1;
             }
         }

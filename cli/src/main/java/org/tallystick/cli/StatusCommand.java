@@ -5,24 +5,28 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.monitor.GroupHealth;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Show who is up, behind, leading or misbehaving. Exits 1 if publishing cannot work.")
+        description = "Show who is up, behind, leading or misbehaving. Exits 0 only if every group certifies.")
 final class StatusCommand implements Callable<Integer> {
     private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
+    private static final long LATE_MILLIS = 1000;
 
     @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;
@@ -31,14 +35,22 @@ final class StatusCommand implements Callable<Integer> {
     private ProfileOptions profile = new ProfileOptions();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         try (TallyClient client = profile.connect()) {
             // Only the governance log knows of added groups. If it cannot be read, the founding ones are shown.
-            client.listTopics()
-                    .orTimeout(GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS)
-                    .handle((_, _) -> null)
+            CompletableFuture<Boolean> knowsAllGroups =
+                    client.listTopics().handle((list, failure) -> failure == null && !list.possiblyStale());
+            knowsAllGroups
+                    .copy()
+                    .completeOnTimeout(false, GOVERNANCE_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .join();
-            List<MemberStatus> nodes = client.status(false).join();
+            boolean knewAllGroups = knowsAllGroups.isDone();
+            List<MemberStatus> nodes = ask(client);
+            if (!knewAllGroups
+                    && healthOf(client.roster(), GroupTree.ROOT, nodes).isCertifying()
+                    && knowsAllGroups.join()) {
+                nodes = ask(client);
+            }
             Roster roster = client.roster();
             if (json) {
                 System.out.println(
@@ -46,12 +58,49 @@ final class StatusCommand implements Callable<Integer> {
             } else {
                 printTable(roster, nodes);
             }
-            boolean canPublish = true;
             for (int group = 0; group < roster.groups().size(); group++) {
-                canPublish &= judge(roster, group, nodes);
+                GroupHealth health = healthOf(roster, group, nodes);
+                System.err.println((roster.groups().size() > 1 ? "Group " + group + ": " : "")
+                        + health.describe()
+                        + health.advice().map(advice -> " " + advice).orElse(""));
             }
-            return canPublish ? 0 : 1;
+            if (!allCertify(client, nodes, GroupHealth.HALTED_MILLIS)) {
+                return 1;
+            }
+            if (!knowsAllGroups.join()) {
+                throw new CommandException(
+                        "No quorum confirmed the governance log, so there may be groups that were not asked.");
+            }
+            return 0;
         }
+    }
+
+    /** While a publish is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. */
+    private static List<MemberStatus> ask(TallyClient client) throws InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GroupHealth.HALTED_MILLIS);
+        List<MemberStatus> nodes = client.status(false).join();
+        while (allCertify(client, nodes, GroupHealth.HALTED_MILLIS)
+                && !allCertify(client, nodes, LATE_MILLIS)
+                && System.nanoTime() - deadline < 0) {
+            Thread.sleep(LATE_MILLIS / 2);
+            nodes = client.status(false).join();
+        }
+        return nodes;
+    }
+
+    private static boolean allCertify(TallyClient client, List<MemberStatus> nodes, long withinMillis) {
+        Roster roster = client.roster();
+        return IntStream.range(0, roster.groups().size())
+                .allMatch(group -> healthOf(roster, group, nodes).isCertifyingWithin(withinMillis));
+    }
+
+    private static GroupHealth healthOf(Roster roster, int group, List<MemberStatus> nodes) {
+        return new GroupHealth(
+                roster.group(group),
+                nodes.stream()
+                        .filter(node -> node.group() == group)
+                        .flatMap(node -> Stream.ofNullable(node.status()))
+                        .toList());
     }
 
     private static void printTable(Roster roster, List<MemberStatus> nodes) {
@@ -61,6 +110,8 @@ final class StatusCommand implements Callable<Integer> {
                 "ADDRESS",
                 "STANDING",
                 "CONDUCT",
+                "VOTES",
+                "LONGEST WAIT",
                 "BEHIND",
                 "PEERS",
                 "PARTITIONS",
@@ -87,6 +138,8 @@ final class StatusCommand implements Callable<Integer> {
                     address,
                     status.standing().name().toLowerCase(Locale.ROOT).replace('_', ' '),
                     conduct,
+                    status.standing() == Standing.CURRENT && status.abstaining() == 0 ? "yes" : "NO",
+                    status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),
                     status.partitions(),
@@ -108,18 +161,5 @@ final class StatusCommand implements Callable<Integer> {
 
     private static Hearsay hearsay(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
         return Hearsay.about(node, nodes, roster.group(node.group()).maxFaulty());
-    }
-
-    private static boolean judge(Roster roster, int group, List<MemberStatus> nodes) {
-        long current = nodes.stream()
-                .filter(node -> node.group() == group)
-                .map(MemberStatus::status)
-                .filter(status -> status != null && status.standing() == Standing.CURRENT && !Upkeep.isRefusing(status))
-                .count();
-        int quorum = roster.group(group).quorum();
-        System.err.println((roster.groups().size() > 1 ? "Group " + group + ": " : "") + current + " of "
-                + roster.members().size() + " members are current and have room, and publishing needs " + quorum + "."
-                + (current >= quorum ? "" : " No acknowledged message is lost. See to the other nodes."));
-        return current >= quorum;
     }
 }

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.SavedPositions;
@@ -68,6 +69,11 @@ final class SubscribeCommand implements Callable<Integer> {
                     + " this, only the value is printed, with any line feed in it as \\n.")
     private boolean json;
 
+    @Option(names = "--raw", description = "Write each value byte for byte, with nothing between them.")
+    private boolean isRaw;
+
+    private boolean hasWarnedOfLineFeeds;
+
     @Option(
             names = "--group",
             paramLabel = "NAME",
@@ -113,6 +119,9 @@ final class SubscribeCommand implements Callable<Integer> {
         if (Collections.frequency(List.of(fromBeginning, offset != null, sinceMillis != null), true) > 1) {
             throw new CommandException("Give only one of --from-beginning, --offset and --since.");
         }
+        if (isRaw && json) {
+            throw new CommandException("Give only one of --raw and --json.");
+        }
         if (group != null && partition != null) {
             throw new CommandException("A group reads every partition. Leave out --group or --partition.");
         }
@@ -140,8 +149,7 @@ final class SubscribeCommand implements Callable<Integer> {
             }
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
             for (Message message : taken) {
-                out.write(json ? MessageLines.json(message) : MessageLines.plain(message, isTerminal));
-                out.write('\n');
+                write(message, out, isTerminal);
                 printed++;
             }
             out.flush();
@@ -149,6 +157,22 @@ final class SubscribeCommand implements Callable<Integer> {
                 saved.save(taken.stream().map(Message::positionAfter).toList()).join();
             }
         }
+    }
+
+    private void write(Message message, OutputStream out, boolean isTerminal) throws IOException {
+        byte[] value = Objects.requireNonNullElse(message.value(), new byte[0]);
+        if (isRaw) {
+            out.write(value);
+            return;
+        }
+        byte[] line = json ? MessageLines.json(message) : MessageLines.plain(message, isTerminal);
+        if (!json && !isTerminal && line.length != value.length && !hasWarnedOfLineFeeds) {
+            hasWarnedOfLineFeeds = true;
+            System.err.println(
+                    "Line feeds within messages are written as \\n. For the exact bytes, pass --raw or --json.");
+        }
+        out.write(line);
+        out.write('\n');
     }
 
     private List<Message> poll(Subscriber subscriber) {

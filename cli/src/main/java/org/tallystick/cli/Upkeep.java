@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.monitor.GroupHealth;
 
 /** Puts into words what a node's counters say about its disk, its scrub and its rebuilding. */
 final class Upkeep {
@@ -21,10 +22,6 @@ final class Upkeep {
                 + (partitions <= 0 ? 0 : 100 * count(status, "scrub.partitions-done") / partitions) + "%";
     }
 
-    static boolean isRefusing(NodeStatus status) {
-        return count(status, "disk.refusing") != 0;
-    }
-
     /** What an operator should know, each as the rest of a sentence about the node. */
     static List<String> remarks(NodeStatus status) {
         var remarks = new ArrayList<String>();
@@ -37,7 +34,7 @@ final class Upkeep {
                     status.abstaining(),
                     status.partitions()));
         }
-        if (isRefusing(status)) {
+        if (GroupHealth.isDiskFull(status)) {
             remarks.add("has a nearly full disk, and takes no new messages until there is room. Nothing is lost.");
         }
         long waiting = count(status, "scrub.damage-waiting");

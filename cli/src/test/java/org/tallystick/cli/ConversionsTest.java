@@ -59,6 +59,6 @@ class ConversionsTest {
     }
 
     private static NodeStatus status(Standing standing, Map<String, Long> counters) {
-        return new NodeStatus(standing, 10, 0, 0, 0, 0, 0, List.of(), List.of(), counters, Map.of());
+        return new NodeStatus(standing, 10, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), counters, Map.of());
     }
 }

@@ -42,7 +42,7 @@ class HearsayTest {
 
     private static MemberStatus says(int group, int member, String counter) {
         var status = new NodeStatus(
-                Standing.CURRENT, 1, 0, 0, 0, 0, 0, List.of(true), List.of(), Map.of(counter, 1L), Map.of());
+                Standing.CURRENT, 1, 0, 0, 0, 0, 0, 0, 0, List.of(true), List.of(), Map.of(counter, 1L), Map.of());
         return new MemberStatus(group, member, "m" + member, status);
     }
 }

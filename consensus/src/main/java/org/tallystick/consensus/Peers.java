@@ -98,6 +98,11 @@ final class Peers {
         return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
     }
 
+    /** It is the member's own word. A member that is shunned still votes. */
+    boolean isVoting(int member) {
+        return member == context.self() ? isSelfFit : isAlive(member) && get(member).saysFit;
+    }
+
     /** Whether the member should lead, as far as this replica can tell. */
     boolean isFit(int member) {
         return !isShunned(member) && (member == context.self() ? isSelfFit : keepsInTouch(get(member)));

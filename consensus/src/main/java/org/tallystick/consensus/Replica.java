@@ -402,7 +402,9 @@ public final class Replica {
                 settlement.certifiedBatches(),
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
-                Arrays.stream(led).boxed().toList());
+                Arrays.stream(led).boxed().toList(),
+                IntStream.range(0, led.length).mapToObj(peers::isVoting).toList(),
+                requests.longestWaitMicros() / 1000);
     }
 
     public Leadership leadership() {

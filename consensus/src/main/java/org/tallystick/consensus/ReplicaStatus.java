@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import java.util.Collections;
 import java.util.List;
 import org.tallystick.ledger.wire.Standing;
 
@@ -12,6 +13,8 @@ import org.tallystick.ledger.wire.Standing;
  * @param leaderChanges since this start; a new view under the same leader does not count
  * @param alive by member
  * @param ledBy by member, how many partitions it leads
+ * @param voting by member, whether it is heard and says that it is current and remembers its votes
+ * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
 public record ReplicaStatus(
         Standing standing,
@@ -22,4 +25,12 @@ public record ReplicaStatus(
         long certifiedBatches,
         long governanceHeight,
         List<Boolean> alive,
-        List<Integer> ledBy) {}
+        List<Integer> ledBy,
+        List<Boolean> voting,
+        long longestWaitMillis) {
+
+    /** How many members vote, as far as this replica can tell. */
+    public int voters() {
+        return Collections.frequency(voting, true);
+    }
+}

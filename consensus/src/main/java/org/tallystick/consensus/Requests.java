@@ -18,6 +18,9 @@ import org.tallystick.ledger.wire.Refusal;
 final class Requests {
     private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
 
+    /** How long a slice from a peer waits before this replica shows it to all, as an honest home would have by then. */
+    private static final long SHOW_TO_ALL_MICROS = 3_000_000;
+
     private final Context context;
     private final Partitions partitions;
     private final Patience patience;
@@ -281,6 +284,22 @@ final class Requests {
                 && !partition.chain.isFullFor(request.header());
     }
 
+    /**
+     * The age of the oldest slice that is next in line. While a quorum of honest members is well, no liar can keep such a slice
+     * waiting (P6), so this shows whether batches are being certified. A slice that waits for its own publisher shows nothing.
+     */
+    long longestWaitMicros() {
+        long longest = 0;
+        for (Partition partition : partitions.all()) {
+            for (Backlog backlog : partition.backlogs.values()) {
+                if (context.since(backlog.since) > longest && isNext(partition, backlog.first())) {
+                    longest = context.since(backlog.since);
+                }
+            }
+        }
+        return longest;
+    }
+
     void sendToNewLeader(Partition partition) {
         for (Backlog backlog : partition.backlogs.values()) {
             backlog.pushedAt = Context.NEVER;
@@ -297,7 +316,8 @@ final class Requests {
 
     /**
      * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its
-     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader.
+     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader
+     * at first. If the slice still waits, a liar may have shown it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(Partition partition, Backlog backlog, boolean isLeaderDown) {
         backlog.pushedAt = context.now;
@@ -305,7 +325,10 @@ final class Requests {
         if (!isLocal(first)) {
             relays.send(partition.leader(), first.submission());
         }
-        if (isLocal(first) || partition.leader() == context.self() || (!first.isSigned() && !isLeaderDown)) {
+        if (isLocal(first)
+                || partition.leader() == context.self()
+                || (!first.isSigned() && !isLeaderDown)
+                || context.since(backlog.since) >= SHOW_TO_ALL_MICROS) {
             for (int member = 0; member < context.seat.size(); member++) {
                 if (member != partition.leader()) {
                     relays.send(member, first.submission(), !isLeaderDown);

@@ -154,6 +154,8 @@ final class Queries {
                 replica.partitions(),
                 replica.abstaining(),
                 replica.changingView(),
+                replica.voters(),
+                replica.longestWaitMillis(),
                 replica.leaderChanges(),
                 replica.certifiedBatches(),
                 replica.governanceHeight(),

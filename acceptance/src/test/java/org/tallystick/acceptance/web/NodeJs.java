@@ -18,12 +18,16 @@ final class NodeJs {
 
     /** Runs a script of a folder's package.json, after fetching the libraries. */
     static void npmRun(String folder, String script) throws IOException, InterruptedException {
+        install();
+        run("npm", "run", "--silent", "--prefix", folder, script);
+    }
+
+    static void install() throws IOException, InterruptedException {
         // Test classes run side by side in several processes.
         try (var turn = FileChannel.open(Path.of("target", "npm.lock"), CREATE, WRITE);
                 var _ = turn.lock()) {
             run("scripts/npm-install");
         }
-        run("npm", "run", "--silent", "--prefix", folder, script);
     }
 
     /** In the repository's root. Gives all that it printed. */

@@ -4,6 +4,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.tallystick.adversary.lies.ClientLies;
 import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.lies.StatusLies;
 import org.tallystick.adversary.machine.DelayLine;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.wire.ToClient;
@@ -15,6 +16,7 @@ final class FaultyClientLink {
     private static final int SETUP_TRIPS = 6;
 
     private final Consumer<ToClient> network;
+    private final Liar liar;
     private final ClientLies lies;
     private final long oneWayNanos;
     private final DelayLine inbound;
@@ -22,6 +24,7 @@ final class FaultyClientLink {
 
     FaultyClientLink(Consumer<ToClient> network, Liar liar, ScheduledExecutorService timer, long oneWayNanos) {
         this.network = network;
+        this.liar = liar;
         this.lies = new ClientLies(liar, this::send);
         this.oneWayNanos = oneWayNanos;
         this.inbound = new DelayLine(timer, SETUP_TRIPS * oneWayNanos);
@@ -48,8 +51,8 @@ final class FaultyClientLink {
     }
 
     void answer(ToClient answer) {
-        if (answer instanceof ToClient.Status) {
-            network.accept(answer);
+        if (answer instanceof ToClient.Status status) {
+            network.accept(new ToClient.Status(status.id(), StatusLies.told(liar, status.status())));
             return;
         }
         ToClient told = lies.onAnswer(answer);

@@ -87,6 +87,19 @@ class AuditorTest {
     }
 
     @Test
+    void membersThatSayThatTheAuditorMayNotReadAreNamedAndTheRestIsStillCompared() throws InterruptedException {
+        for (int liar = 0; liar < 2; liar++) {
+            lies.put(liar, answer -> new ToClient.Failed(0, Mint.PARTITION, Problem.FORBIDDEN));
+        }
+
+        assertThat(problems())
+                .containsExactlyInAnyOrder(
+                        "In releases/0, customs says that this app may not read it.",
+                        "In releases/0, north-port says that this app may not read it.");
+        assertThat(report.summary().records()).isEqualTo(6);
+    }
+
+    @Test
     void aForkThatIsCertifiedOnlyAtALaterHeightStillYieldsEvidence() throws InterruptedException {
         Batch rival = mint.batch(truth.get(3).last().head(), "rival");
         Batch child = mint.batch(rival.head(), "message 5");

@@ -130,6 +130,8 @@ public final class Catalog {
     private @Nullable String enact(Batch batch) {
         try {
             setRoster(Enactment.apply(batch, roster, null));
+            decisions.onEnacted(
+                    roster.lineage().amendments().get(roster.epoch() - 1).change());
             revisedAtHeight = head.height();
             return null;
         } catch (MalformedException e) {

@@ -26,12 +26,19 @@ public record Decision(
 
     public enum State {
         OPEN,
+        /** A change of the roster that has its votes. Nothing changes until its {@link Enactment} is logged. */
+        APPROVED,
         ENACTED,
         /** Too few members are left to approve it, or its proposer has withdrawn it. */
         REJECTED,
         EXPIRED,
         /** It could not be carried out, and nothing of it was. */
-        FAILED
+        FAILED;
+
+        /** True if it has changed nothing so far, and still can. */
+        public boolean isPending() {
+            return this == OPEN || this == APPROVED;
+        }
     }
 
     /** @param voter as the roster had it then */
@@ -48,7 +55,7 @@ public record Decision(
 
     /** The log notes an expiry only when somebody votes too late. */
     public State stateAt(long millis) {
-        return state == State.OPEN && millis > motion.expiresAtMillis() ? State.EXPIRED : state;
+        return state.isPending() && millis > motion.expiresAtMillis() ? State.EXPIRED : state;
     }
 
     /** The names of those whose last word is to approve, or to reject. A vote lapses with the key that signed it. */

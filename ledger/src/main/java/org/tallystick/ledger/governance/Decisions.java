@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 /** Counts the votes on motions, and carries out those that pass, at the very record that makes them pass. */
 public final class Decisions {
@@ -118,6 +119,33 @@ public final class Decisions {
         }
     }
 
+    /** An epoch has begun. That enacts the motions that asked for this very change, and fails those approved for another. */
+    void onEnacted(SeatChange change) {
+        all.replaceAll(decision -> {
+            if (!decision.stateAt(catalog.head().timeMillis()).isPending()
+                    || !(decision.motion().changes().get(0) instanceof ChangeSeat asked)) {
+                return decision;
+            }
+            if (asked.change().equals(change)) {
+                return close(decision, Decision.State.ENACTED, null);
+            }
+            return decision.state() == Decision.State.APPROVED
+                    ? close(decision, Decision.State.FAILED, "another change of the roster was enacted first")
+                    : decision;
+        });
+    }
+
+    private Decision close(Decision decision, Decision.State state, @Nullable String objection) {
+        return new Decision(
+                decision.number(),
+                decision.motion(),
+                state,
+                decision.voices(),
+                catalog.head().height(),
+                decision.differences(),
+                objection);
+    }
+
     private Decision.State judge(Decision decision, Vote last, Prospect prospect) {
         Roster roster = catalog.roster();
         if (decision.stateAt(catalog.head().timeMillis()) == Decision.State.EXPIRED) {
@@ -127,7 +155,12 @@ public final class Decisions {
             return Decision.State.FAILED;
         }
         if (last.approves()) {
-            return prospect.passesWith(decision.side(true, roster)) ? Decision.State.ENACTED : Decision.State.OPEN;
+            if (!prospect.passesWith(decision.side(true, roster))) {
+                return Decision.State.OPEN;
+            }
+            return decision.motion().changes().get(0) instanceof ChangeSeat
+                    ? Decision.State.APPROVED
+                    : Decision.State.ENACTED;
         }
         boolean isWithdrawn = last.member() == decision.motion().proposer();
         int left = roster.members().size() - decision.side(false, roster).size();

@@ -18,6 +18,8 @@ import org.tallystick.ledger.roster.Names;
  *
  * @param abstaining partitions in which it may not vote
  * @param changingView partitions that are waiting for a new leader
+ * @param voters how many members it hears that say that they vote, itself included
+ * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  * @param leaderChanges since the node started
  * @param alive by member
  * @param ledBy by member, how many partitions it leads
@@ -29,6 +31,8 @@ public record NodeStatus(
         int partitions,
         int abstaining,
         int changingView,
+        int voters,
+        long longestWaitMillis,
         long leaderChanges,
         long certifiedBatches,
         long governanceHeight,
@@ -45,6 +49,8 @@ public record NodeStatus(
                 in.u32(),
                 in.u32(),
                 in.u32(),
+                in.u8(),
+                in.u64(),
                 in.u64(),
                 in.u64(),
                 in.u64(),
@@ -75,6 +81,7 @@ public record NodeStatus(
     @Override
     public void write(ByteWriter out) {
         out.u8(standing.ordinal()).u32(partitions).u32(abstaining).u32(changingView);
+        out.u8(voters).i64(longestWaitMillis);
         out.i64(leaderChanges).i64(certifiedBatches).i64(governanceHeight);
         out.u32(alive.size());
         alive.forEach(out::bool);

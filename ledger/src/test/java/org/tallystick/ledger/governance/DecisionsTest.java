@@ -32,6 +32,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 
 class DecisionsTest {
     private static final List<String> NAMES =
@@ -330,6 +331,29 @@ class DecisionsTest {
             }
             assertThat(Audience.EVERYONE.isWithin(audience)).isFalse();
         }
+    }
+
+    @Test
+    void aChangeOfTheRosterIsEnactedOnlyOnceItsEpochHasBegun() {
+        Motion motion = propose(PORT, newAuthorityForTheBank());
+        Motion rival = propose(PORT, newAuthorityForTheBank());
+        approve(motion, 0, 2, 4, 5);
+        approve(rival, 0, 2, 4, 5);
+        Decision approved = catalog.decisions().on(motion.digest()).orElseThrow();
+
+        assertThat(approved.state()).isEqualTo(State.APPROVED);
+        assertThat(approved.stateAt(motion.expiresAtMillis() + 1)).isEqualTo(State.EXPIRED);
+
+        assertThat(log(PORT, Enactment.of(approved, roster))).isEmpty();
+        Decision enacted = catalog.decisions().on(motion.digest()).orElseThrow();
+        assertThat(enacted.stateAt(motion.expiresAtMillis() + 1)).isEqualTo(State.ENACTED);
+        assertThat(enacted.height()).isEqualTo(catalog.head().height());
+        assertThat(stateOf(rival)).isEqualTo(State.FAILED);
+    }
+
+    private Change newAuthorityForTheBank() {
+        var holder = new Member("bank", SigningKey.generate(random).verifyingKey());
+        return new ChangeSeat(new SeatChange(1, BANK, holder, true, List.of()));
     }
 
     private Motion motionOf(int proposer, Change... changes) {

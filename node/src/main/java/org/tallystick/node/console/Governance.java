@@ -45,7 +45,7 @@ final class Governance {
             List<Difference> differences,
             @Nullable String objection) {}
 
-    /** @param proposals the open ones first, and then the newest */
+    /** @param proposals the pending ones first, and then the newest */
     record Summary(long height, List<TopicRow> topics, List<ProposalRow> proposals, int proposalCount) {}
 
     private final Seat seat;
@@ -66,7 +66,8 @@ final class Governance {
                 catalog.head().height(),
                 catalog.topics().stream().map(this::rowOf).toList(),
                 decisions.reversed().stream()
-                        .sorted(Comparator.comparing(decision -> decision.stateAt(nowMillis) != Decision.State.OPEN))
+                        .sorted(Comparator.comparing(
+                                decision -> !decision.stateAt(nowMillis).isPending()))
                         .limit(MAX_PROPOSALS_SHOWN)
                         .map(decision -> rowOf(decision, nowMillis))
                         .toList(),

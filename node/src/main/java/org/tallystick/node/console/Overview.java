@@ -21,6 +21,7 @@ record Overview(
         int quorum,
         long nowMillis,
         @Nullable String problem,
+        @Nullable String halt,
         long governanceHeight,
         int cases,
         List<Peer> members,
@@ -29,7 +30,14 @@ record Overview(
         Map<String, Long> counters) {
 
     /** @param offences its forged or malformed messages to this node, and its rival proposals */
-    record Peer(String name, String address, boolean isHeard, boolean isShunned, long offences, boolean isProvenLiar) {}
+    record Peer(
+            String name,
+            String address,
+            boolean isHeard,
+            boolean isVoting,
+            boolean isShunned,
+            long offences,
+            boolean isProvenLiar) {}
 
     static Overview of(
             Seat seat,
@@ -45,6 +53,7 @@ record Overview(
                         roster.memberName(member),
                         roster.group(seat.groupId()).node(member).peerAddress().toString(),
                         member == seat.member() || status.alive().get(member),
+                        status.voting().get(member),
                         counters.getOrDefault("peers.shunned." + member, 0L) > 0,
                         counters.getOrDefault("peers.messages-rejected." + member, 0L)
                                 + counters.getOrDefault("peers.equivocations." + member, 0L),
@@ -60,6 +69,7 @@ record Overview(
                 seat.quorum(),
                 System.currentTimeMillis(),
                 vitals.whyNotReady().orElse(null),
+                vitals.whyHalted().orElse(null),
                 status.governanceHeight(),
                 cases,
                 members,

@@ -12,7 +12,7 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.node.NodeConfig;
 
 /** What the configured node says at {@code /ready}. */
-record RunningNode(boolean isReady, String problem, long openFileLimit) {
+record RunningNode(boolean isReady, boolean isHalted, String problem, long openFileLimit) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -31,6 +31,7 @@ record RunningNode(boolean isReady, String problem, long openFileLimit) {
                     && answer.path("group").asInt() == seat.groupId();
             var node = new RunningNode(
                     answer.path("ok").asBoolean(),
+                    answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
                     answer.path("openFileLimit").asLong());
             return isThisNode ? Optional.of(node) : Optional.empty();
@@ -40,6 +41,12 @@ record RunningNode(boolean isReady, String problem, long openFileLimit) {
     }
 
     Finding finding() {
+        if (isHalted) {
+            return Finding.problem(
+                    "node",
+                    "It is running, but not ready. " + problem,
+                    "Restarting it does not help. See `tally status`, and TallystickGroupHalted in docs/operations.md.");
+        }
         return isReady
                 ? Finding.ok("node", "It is running, and ready.")
                 : Finding.warning(

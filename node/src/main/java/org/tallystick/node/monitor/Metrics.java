@@ -105,6 +105,18 @@ final class Metrics {
                 "ready",
                 "1 while /ready answers 200.",
                 () -> oneIf(vitals.whyNotReady().isEmpty()));
+        level(
+                "halted",
+                "1 while this node sees that its group does not certify.",
+                () -> oneIf(vitals.whyHalted().isPresent()));
+        level(
+                "voters",
+                "Members that it hears and that say that they vote.",
+                () -> vitals.status().voters());
+        level(
+                "longest.wait.seconds",
+                "How long the oldest slice has waited for its certificate.",
+                () -> vitals.status().longestWaitMillis() / 1e3);
         level("quorum", "How many members publishing needs.", seat::quorum);
         level(
                 "partitions",

@@ -47,6 +47,7 @@ public final class Monitoring {
                 .objectNode()
                 .put("ok", problem.isEmpty())
                 .put("problem", problem.orElse(null))
+                .put("halted", vitals.whyHalted().isPresent())
                 .put("exchange", seat.roster().exchange().toString())
                 .put("member", seat.roster().memberName(seat.member()))
                 .put("group", seat.groupId())

@@ -28,6 +28,7 @@ public final class Vitals {
     private record Look(long atNanos, ReplicaStatus status, List<Conduct> conduct) {}
 
     private final int members;
+    private final int quorum;
     private final Inbox inbox;
     private final LongSupplier flushWaitingMicros;
     private final BooleanSupplier isLeaving;
@@ -42,6 +43,7 @@ public final class Vitals {
         this.isLeaving = isLeaving;
         this.statistics = statistics;
         members = seat.size();
+        quorum = seat.quorum();
         var starting = new ReplicaStatus(
                 Standing.CATCHING_UP,
                 0,
@@ -51,7 +53,9 @@ public final class Vitals {
                 0,
                 0,
                 Collections.nCopies(members, false),
-                Collections.nCopies(members, 0));
+                Collections.nCopies(members, 0),
+                Collections.nCopies(members, false),
+                0);
         last = new Look(System.nanoTime(), starting, Collections.nCopies(members, new Conduct(false, 0)));
         statistics.gauge("clock.millis", System::currentTimeMillis);
         statistics.gauge("disk.flush-waiting-micros", flushWaitingMicros);
@@ -89,7 +93,23 @@ public final class Vitals {
         return Optional.empty();
     }
 
-    /** Empty if the node does its full part, so that another member's may be stopped. */
+    /** Empty unless this node sees that its group does not certify batches. One that is not current cannot tell. */
+    public Optional<String> whyHalted() {
+        ReplicaStatus status = status();
+        if (status.standing() != Standing.CURRENT) {
+            return Optional.empty();
+        }
+        if (status.voters() < quorum) {
+            return Optional.of("Only " + status.voters() + " of " + members + " members can vote, and publishing needs "
+                    + quorum + ". " + GroupHealth.IF_DISKS_ARE_LOST);
+        }
+        if (status.longestWaitMillis() >= GroupHealth.HALTED_MILLIS) {
+            return Optional.of("A publish has waited " + status.longestWaitMillis() / 1000 + " s for its certificate.");
+        }
+        return Optional.empty();
+    }
+
+    /** Empty if the node does its full part in a group that certifies, so that another member's may be stopped. */
     public Optional<String> whyNotReady() {
         return whyUnhealthy().or(() -> whyNotReady(status()));
     }
@@ -101,6 +121,10 @@ public final class Vitals {
         if (status.standing() != Standing.CURRENT) {
             return Optional.of(
                     status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
+        }
+        Optional<String> halt = whyHalted();
+        if (halt.isPresent()) {
+            return halt.map(why -> "Its group is halted. " + why);
         }
         if (status.abstaining() > 0) {
             return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");

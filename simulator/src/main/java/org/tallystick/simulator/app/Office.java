@@ -43,7 +43,7 @@ public final class Office {
 
     private void onCounted(Decision decision) {
         Founders founders = stage.founders();
-        if (decision.state() == Decision.State.ENACTED) {
+        if (decision.state() == Decision.State.ENACTED || decision.state() == Decision.State.APPROVED) {
             stage.world().record(Milestone.MOTION_ENACTED, "office");
             courier.kill();
             whenEnacted.run();

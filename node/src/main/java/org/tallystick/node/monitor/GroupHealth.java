@@ -1,0 +1,105 @@
+package org.tallystick.node.monitor;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Whether a group certifies batches, from what its nodes answer. It does if a quorum of them can vote, and see nothing wait.
+ *
+ * <p>A quorum of honest nodes outweighs f liars that say that all is broken. Liars that say that all is well are too few to hide
+ * a publish that waits, because every honest node is shown it. docs/operations.md says what this cannot see.
+ *
+ * @param answers at most one from each member
+ */
+public record GroupHealth(Group group, List<NodeStatus> answers) {
+    /** A group counts as halted once a slice has waited so long. That outlasts f lying leaders in a row. */
+    public static final long HALTED_MILLIS = 10_000;
+
+    static final String IF_DISKS_ARE_LOST =
+            "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/recovery.md.";
+
+    public boolean isCertifying() {
+        return isCertifyingWithin(HALTED_MILLIS);
+    }
+
+    public boolean isCertifyingWithin(long millis) {
+        long well = voters().stream()
+                .filter(node -> node.voters() >= group.quorum() && node.longestWaitMillis() < millis)
+                .count();
+        return well >= group.quorum();
+    }
+
+    /** The verdict, and what it rests on. */
+    public String describe() {
+        int voters = voters().size();
+        String count =
+                voters + " of " + group.size() + " members can vote, and publishing needs " + group.quorum() + ".";
+        if (isCertifying()) {
+            boolean needsNoLiar = voters - group.maxFaulty() >= group.quorum();
+            return count + (needsNoLiar ? "" : " If some of them only say so, the next publish will show it.");
+        }
+        if (voters < group.quorum()) {
+            return "HALTED. " + count;
+        }
+        long waiting = answers.stream()
+                .filter(node -> node.longestWaitMillis() >= HALTED_MILLIS)
+                .count();
+        return "HALTED. " + count + " But "
+                + (waiting == 0
+                        ? "too few of them hear one another."
+                        : "at " + waiting + " of them, a publish has waited over " + HALTED_MILLIS / 1000
+                                + " s for its certificate.");
+    }
+
+    /** What to do, if the group is halted. */
+    public Optional<String> advice() {
+        if (isCertifying()) {
+            return Optional.empty();
+        }
+        long forgetful = answers.stream()
+                .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)
+                .count();
+        if (forgetful > 0) {
+            return Optional.of("Members that are current but do not remember their votes: " + forgetful + ". "
+                    + IF_DISKS_ARE_LOST);
+        }
+        if (voters().size() >= group.quorum()) {
+            return Optional.of("No acknowledged message is lost. See TallystickGroupHalted in docs/operations.md.");
+        }
+        return Optional.of(
+                voters().size() < able().size()
+                        ? "The members' clocks disagree. `tally doctor --profile FILE` compares them."
+                        : "No acknowledged message is lost. See to the other nodes.");
+    }
+
+    public static boolean isDiskFull(NodeStatus node) {
+        return node.counters().getOrDefault("disk.refusing", 0L) != 0;
+    }
+
+    private List<NodeStatus> able() {
+        return answers.stream()
+                .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() == 0 && !isDiskFull(node))
+                .toList();
+    }
+
+    /** The most nodes that would vote for one leader's batch. Each refuses a batch whose time is far from its own clock. */
+    private List<NodeStatus> voters() {
+        List<NodeStatus> able = able();
+        return able.stream()
+                .map(leader -> able.stream()
+                        .filter(node ->
+                                Math.abs(clockOf(node) - clockOf(leader)) <= Tuning.DEFAULT.clockToleranceMillis())
+                        .toList())
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+    }
+
+    private static long clockOf(NodeStatus node) {
+        return Math.max(0, node.counters().getOrDefault("clock.millis", 0L));
+    }
+}

@@ -1,0 +1,78 @@
+package org.tallystick.node.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.local.Founding;
+
+class GroupHealthTest {
+    private static final NodeStatus WELL = node(0, 7, 0, Map.of());
+    private static final List<NodeStatus> TROUBLES = List.of(
+            node(1, 7, 0, Map.of()),
+            node(0, 4, 0, Map.of()),
+            node(0, 7, GroupHealth.HALTED_MILLIS, Map.of()),
+            node(0, 7, 0, Map.of("disk.refusing", 1L)),
+            node(0, 7, 0, Map.of("clock.millis", 31_000L)));
+
+    private final Group group;
+
+    GroupHealthTest(@TempDir Path folder) {
+        group = Founding.onLoopback(folder, 7).roster().group(0);
+    }
+
+    @Test
+    void anyTroubleHaltsAGroupAtThreeMembersAndNotAtTwo() {
+        for (NodeStatus trouble : TROUBLES) {
+            assertThat(withSome(2, trouble).isCertifying()).as("%s", trouble).isTrue();
+            assertThat(withSome(2, trouble).advice()).isEmpty();
+            assertThat(withSome(3, trouble).isCertifying()).as("%s", trouble).isFalse();
+            assertThat(withSome(3, trouble).describe()).startsWith("HALTED");
+        }
+    }
+
+    @Test
+    void onlyForgottenVotesLeadToRecovery() {
+        assertThat(TROUBLES)
+                .filteredOn(
+                        trouble -> withSome(3, trouble).advice().orElseThrow().contains("tally recover"))
+                .containsExactly(TROUBLES.getFirst());
+    }
+
+    @Test
+    void itSaysWhenTheVerdictRestsOnTheWordOfPossibleLiars() {
+        assertThat(withSome(0, WELL).describe()).doesNotContain("only say so");
+        assertThat(withSome(1, TROUBLES.getFirst()).describe()).contains("6 of 7", "only say so");
+    }
+
+    private GroupHealth withSome(int count, NodeStatus trouble) {
+        var answers = new ArrayList<>(Collections.nCopies(count, trouble));
+        answers.addAll(Collections.nCopies(7 - count, WELL));
+        return new GroupHealth(group, answers);
+    }
+
+    private static NodeStatus node(int abstaining, int voters, long waitMillis, Map<String, Long> counters) {
+        return new NodeStatus(
+                Standing.CURRENT,
+                1,
+                abstaining,
+                0,
+                voters,
+                waitMillis,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                counters,
+                Map.of());
+    }
+}
