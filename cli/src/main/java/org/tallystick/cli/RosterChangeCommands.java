@@ -27,6 +27,15 @@ final class RosterChangeCommands {
 
     private RosterChangeCommands() {}
 
+    /** Fewer members than a quorum may all be unaware of the roster's last change. */
+    private static void requireQuorum(long answers, Roster roster) {
+        if (answers < roster.group(0).quorum()) {
+            throw new CommandException(
+                    "Only " + answers + " members answered, which is too few to be sure that there is"
+                            + " no later change. See `tally status`, and try again.");
+        }
+    }
+
     @Command(
             name = "enact",
             description = "Put a change of the roster into effect, once its proposal has passed. Anyone can.")
@@ -117,11 +126,7 @@ final class RosterChangeCommands {
                     new RosterFile(latest, old.signatures()).write(file);
                 }
                 System.out.println(file + " is of epoch " + latest.epoch() + ".");
-                if (answers < latest.group(0).quorum()) {
-                    throw new CommandException(
-                            "Only " + answers + " members answered, which is too few to be sure that there is"
-                                    + " no later change. See `tally status`, and try again.");
-                }
+                requireQuorum(answers, latest);
             }
         }
 
@@ -159,7 +164,11 @@ final class RosterChangeCommands {
                     progress = RosterProgress.ask(client);
                 }
                 progress.print();
-                progress.requireQuorumOfAnswers();
+                requireQuorum(
+                        progress.nodes().stream()
+                                .filter(node -> node.group() == 0 && node.status() != null)
+                                .count(),
+                        progress.roster());
                 return progress.unfinishedGroups().isEmpty() ? 0 : 1;
             }
         }

@@ -41,18 +41,6 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         return status == null ? -1 : status.counters().getOrDefault(name, -1L);
     }
 
-    /** Fewer members than a quorum may all be unaware of the roster's last change. */
-    void requireQuorumOfAnswers() {
-        long answers = nodes.stream()
-                .filter(node -> node.group() == 0 && node.status() != null)
-                .count();
-        if (answers < roster.group(0).quorum()) {
-            throw new CommandException(
-                    "Only " + answers + " members answered, which is too few to be sure that there is"
-                            + " no later change. See `tally status`, and try again.");
-        }
-    }
-
     void requireComplete() {
         if (!unfinishedGroups().isEmpty()) {
             throw new CommandException("Nothing was done, because the change that began epoch " + roster.epoch()

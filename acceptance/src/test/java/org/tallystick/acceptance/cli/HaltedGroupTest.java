@@ -69,7 +69,11 @@ class HaltedGroupTest {
 
             exchange.begin(Fault.FEIGN_HEALTH, LIARS, 0);
             exchange.begin(Fault.DRAG, ALL, Duration.ofHours(1).toMillis());
-            publish().failedSaying("not acknowledged");
+            try (TallyProcess publisher = start("publish releases --timeout 15").type("release\n")) {
+                exchange.local().await(0, "kept waiting", status -> status.longestWaitMillis() > 2000);
+                tally("status").failedSaying("HALTED. 7 of 7 members can vote", "a publish has waited");
+                publisher.finish().failedSaying("not acknowledged");
+            }
 
             tally("status").failedSaying("HALTED. 7 of 7 members can vote", "a publish has waited");
             everyOtherToolSays("A publish has waited", node, prometheus);
@@ -97,6 +101,9 @@ class HaltedGroupTest {
             restoreBackups(exchange, List.of(files.nodeNumber(2, 1), files.nodeNumber(3, 1)));
 
             tally("status").failedSaying("Group 0: 4 of 4 members can vote", "Group 1: HALTED. 2 of 4");
+        }
+        try (TallyProcess dev = start("dev --dir exchange").awaitOutput("ready:")) {
+            assertThat(dev.stop().err()).contains("does not vote yet. `tally status` says");
         }
     }
 
