@@ -28,7 +28,7 @@ A node judges by what it holds itself, and `status` wants a quorum of nodes to b
 a halt every honest node is shown the late slice, so only the two liars can be content.
 
 That needs liars to be unable to keep a slice waiting at an honest node, and at first they could. A replica that got a signed slice from a peer
-passed it only to the leader. With a lying leader it then complained alone, for ever. So any replica now shows a slice to all once it has waited 3 s,
+passed it only to the leader. With a lying leader it then complained alone, for ever. So any replica now shows a slice to all once it has waited 3 s under one leader,
 within the ration that already limits this in an overload. `LongestWaitTest` fails without that.
 
 The limit of 10 s covers those 3 s and two lying leaders in a row at the least patience. In a heavy overload a publish can take longer, and the

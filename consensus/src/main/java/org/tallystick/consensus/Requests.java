@@ -18,7 +18,7 @@ import org.tallystick.ledger.wire.Refusal;
 final class Requests {
     private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
 
-    /** How long a slice from a peer waits before this replica shows it to all, as an honest home would have by then. */
+    /** How long a slice from a peer waits under one leader before this replica shows it to all, as an honest home would have by then. */
     private static final long SHOW_TO_ALL_MICROS = 3_000_000;
 
     private final Context context;
@@ -329,7 +329,7 @@ final class Requests {
         if (isLocal(first)
                 || partition.leader() == context.self()
                 || (!first.isSigned() && !isLeaderDown)
-                || context.since(backlog.since) >= SHOW_TO_ALL_MICROS) {
+                || context.since(Math.max(backlog.since, partition.timers.leaderSince)) >= SHOW_TO_ALL_MICROS) {
             for (int member = 0; member < context.seat.size(); member++) {
                 if (member != partition.leader()) {
                     relays.send(member, first.submission(), !isLeaderDown);
