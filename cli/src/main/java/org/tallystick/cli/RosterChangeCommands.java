@@ -27,6 +27,15 @@ final class RosterChangeCommands {
 
     private RosterChangeCommands() {}
 
+    /** Fewer members than a quorum may all be unaware of the roster's last change. */
+    private static void requireQuorum(long answers, Roster roster) {
+        if (answers < roster.group(0).quorum()) {
+            throw new CommandException(
+                    "Only " + answers + " members answered, which is too few to be sure that there is"
+                            + " no later change. See `tally status`, and try again.");
+        }
+    }
+
     @Command(
             name = "enact",
             description = "Put a change of the roster into effect, once its proposal has passed. Anyone can.")
@@ -63,7 +72,11 @@ final class RosterChangeCommands {
                 throw new CommandException(
                         "Proposal " + number + " does not change the roster, so it needs no enacting.");
             }
-            if (decision.state() != Decision.State.ENACTED) {
+            if (decision.state() == Decision.State.FAILED) {
+                throw new CommandException(
+                        "Nothing was done. Proposal " + number + " has failed, because " + decision.objection() + ".");
+            }
+            if (decision.state() != Decision.State.APPROVED && decision.state() != Decision.State.ENACTED) {
                 throw new CommandException("Nothing was done, because proposal " + number
                         + " has not passed. It takes the approval of "
                         + catalog.roster().group(0).quorum() + " members: see `tally proposal show " + number + "`.");
@@ -113,11 +126,7 @@ final class RosterChangeCommands {
                     new RosterFile(latest, old.signatures()).write(file);
                 }
                 System.out.println(file + " is of epoch " + latest.epoch() + ".");
-                if (answers < latest.group(0).quorum()) {
-                    throw new CommandException(
-                            "Only " + answers + " members answered, which is too few to be sure that there is"
-                                    + " no later change. See `tally status`, and try again.");
-                }
+                requireQuorum(answers, latest);
             }
         }
 
@@ -155,6 +164,11 @@ final class RosterChangeCommands {
                     progress = RosterProgress.ask(client);
                 }
                 progress.print();
+                requireQuorum(
+                        progress.nodes().stream()
+                                .filter(node -> node.group() == 0 && node.status() != null)
+                                .count(),
+                        progress.roster());
                 return progress.unfinishedGroups().isEmpty() ? 0 : 1;
             }
         }
