@@ -161,7 +161,21 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     Submission slice(App app, SigningKey signer, int partition, long firstSequence, Records records) {
-        var header = new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root());
+        return signed(
+                app,
+                signer,
+                new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root()),
+                records);
+    }
+
+    /** The first slice of an ID with this expiry, in partition 1. */
+    Submission expiringSlice(App app, long expiresAtMillis) {
+        var records = Records.of(List.of(new byte[1]));
+        var publisher = new PublisherId(app.credential().app(), 0, expiresAtMillis);
+        return signed(app, app.keys().signing(), new SliceHeader(publisher, 1, 0, 0, 1, records.root()), records);
+    }
+
+    private Submission signed(App app, SigningKey signer, SliceHeader header, Records records) {
         Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);

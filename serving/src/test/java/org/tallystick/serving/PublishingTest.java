@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
@@ -29,6 +30,23 @@ class PublishingTest {
                 .isEqualTo(release.slice().records().hashes());
         assertThat(bystander.offsetsLogged()).isEmpty();
         assertThat(node.reads).isEmpty();
+    }
+
+    @Test
+    void aConnectionOutlivesAnyNumberOfRenewedIds() {
+        UnaryOperator<Submission> tagger = node.tagger(node.customs);
+        int ids = Publishing.MAX_PUBLISHERS + 10;
+
+        for (int id = 1; id <= ids; id++) {
+            Submission slice = tagger.apply(node.expiringSlice(node.customs, id));
+            customs.publish(slice);
+            node.runShard();
+            node.certify(slice);
+            node.runShard();
+        }
+
+        assertThat(customs.refusals()).isEmpty();
+        assertThat(customs.offsetsLogged()).hasSize(ids);
     }
 
     @Test

@@ -146,7 +146,8 @@ public record Receipt(
                 "the charter is for another group");
         // The certificate may be for a later header, and vouches only for that one's group.
         check(
-                charter != null || proof.batch().header().group() < roster.groups().size(),
+                charter != null
+                        || proof.batch().header().group() < roster.groups().size(),
                 "the receipt's group is not in the roster, and has no charter");
         (charter == null ? verifier : verifier.with(charter)).verify(proof);
         AppId app = header.publisher().app();
