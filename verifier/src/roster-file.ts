@@ -44,7 +44,7 @@ function readGroup(json: unknown): Keys[] {
   }));
 }
 
-export function exchangeHash(name: string, members: Member[], groups: Keys[][]): Bytes {
+export function exchangeHash(name: string, members: Member[], groups: Keys[][], diskGib?: number): Bytes {
   return H(
     Domain.roster,
     text(name),
@@ -52,6 +52,7 @@ export function exchangeHash(name: string, members: Member[], groups: Keys[][]):
     ...members.map((member) => concat(text(member.name), member.authorityKey)),
     u32(groups.length),
     ...groups.map((nodes) => concat(...nodes.flatMap((node) => [node.signing, node.agreement]))),
+    ...(diskGib === undefined ? [] : [u32(diskGib)]),
   );
 }
 
@@ -86,7 +87,12 @@ export function readRoster(file: string): Roster {
     groups.every((nodes) => nodes.length === members.length),
     "a group does not have one node for each member",
   );
-  const founding = new Roster(name, exchangeHash(name, members, groups), members, groups);
+  const diskGib = field(json, "diskGib") as number | undefined;
+  must(
+    diskGib === undefined || (Number.isInteger(diskGib) && 8 <= diskGib && diskGib <= 2 ** 24),
+    "its disk is not a size",
+  );
+  const founding = new Roster(name, exchangeHash(name, members, groups, diskGib), members, groups);
   must(areDistinct(founding.everyKey()), "a key appears twice");
   must(same(founding.exchange, bytesAt(json, "exchange", 32)), "its fingerprint is not that of its contents");
 

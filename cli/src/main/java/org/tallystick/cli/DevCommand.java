@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ConsolePort;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
@@ -45,6 +46,14 @@ final class DevCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "For a new exchange: how many nodes each member runs. Default: 1.")
     private @Nullable Integer groups;
+
+    @Option(
+            names = "--disk",
+            paramLabel = "SIZE",
+            converter = Units.Disk.class,
+            description = "For a new exchange: each node's disk, which the members' limits are set to fit."
+                    + " Default: its part of the free space, but at least 8GiB.")
+    private @Nullable Integer diskGib;
 
     @Option(
             names = "--kafka-port",
@@ -83,10 +92,10 @@ final class DevCommand implements Callable<Integer> {
         }
     }
 
-    private ExchangeFolder openOrFound() {
+    private ExchangeFolder openOrFound() throws IOException {
         if (!ExchangeFolder.exists(dir)) {
             System.err.println("Founding an exchange in " + dir + ".");
-            return Founding.onLoopback(dir, members == null ? 7 : members, groups == null ? 1 : groups);
+            return found(members == null ? 7 : members, groups == null ? 1 : groups);
         }
         ExchangeFolder folder = ExchangeFolder.open(dir);
         if (members != null && members != folder.size()) {
@@ -98,6 +107,18 @@ final class DevCommand implements Callable<Integer> {
                     + Text.count(folder.roster().groups().size(), "group") + ", not " + groups
                     + ". Leave out --groups, or choose another folder.");
         }
+        if (diskGib != null && diskGib != folder.roster().diskGib()) {
+            throw new CommandException("The exchange in " + dir + " was founded for disks of "
+                    + folder.roster().diskGib() + " GiB. Leave out --disk, and see `tally propose limit`.");
+        }
+        return folder;
+    }
+
+    private ExchangeFolder found(int memberCount, int groupCount) throws IOException {
+        long freeGib = Files.getFileStore(dir).getUsableSpace() >> 30;
+        int partGib = Math.clamp(freeGib / memberCount / groupCount, Roster.MIN_DISK_GIB, Roster.MAX_DISK_GIB);
+        ExchangeFolder folder = Founding.onLoopback(dir, memberCount, groupCount, diskGib == null ? partGib : diskGib);
+        System.err.println(LimitCommand.atFounding(folder.roster()));
         return folder;
     }
 

@@ -5,9 +5,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Rules;
 import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.TypeConversionException;
@@ -46,6 +48,16 @@ final class LimitCommand {
         return table;
     }
 
+    /** One line about what follows from the roster's disk. */
+    static String atFounding(Roster roster) {
+        return "Each node has a disk of " + roster.diskGib()
+                + " GiB or more. Until a quorum changes it, each member gets "
+                + Stream.of(Limit.RETAINED_BYTES, Limit.PARTITIONS, Limit.MEMBER_RATE)
+                        .map(limit -> limit.label() + " " + limit.describe(FoundingLimits.of(limit, roster)))
+                        .collect(Collectors.joining(", "))
+                + " in each group.";
+    }
+
     static Limit named(String label) {
         return Stream.of(Limit.values())
                 .filter(limit -> limit.label().equals(label))
@@ -58,6 +70,9 @@ final class LimitCommand {
         try {
             if (limit.isRate()) {
                 return Units.BYTES.parse(value.replaceFirst("/s$", ""));
+            }
+            if (limit.isSize()) {
+                return Units.BYTES.parse(value);
             }
             return limit == Limit.RETENTION ? Units.MILLIS.parse(value) : Long.parseLong(value);
         } catch (TypeConversionException e) {

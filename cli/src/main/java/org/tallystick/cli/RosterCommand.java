@@ -57,11 +57,20 @@ final class RosterCommand {
                             paramLabel = "MEMBER_FILE",
                             description = "One for each member. Their order is part of the fingerprint.")
                     List<Path> members,
+            @Option(
+                            names = "--disk",
+                            paramLabel = "SIZE",
+                            converter = Units.Disk.class,
+                            defaultValue = MemberFile.USUAL_DISK_GIB + "GiB",
+                            description =
+                                    "The smallest disk of any node. The members' limits are set to fit it. Default: 1TiB.")
+                    int diskGib,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
-        Roster roster =
-                MemberFile.assemble(name, members.stream().map(MemberFile::read).toList());
+        Roster roster = MemberFile.assemble(
+                name, diskGib, members.stream().map(MemberFile::read).toList());
         RosterFile.write(NewFiles.require(out), roster);
         System.out.println("Wrote " + out + ". Send it to every member to inspect and sign.");
+        System.out.println(LimitCommand.atFounding(roster));
     }
 
     @Command(description = "3. Each member: show a roster, who has signed it, and the fingerprint to compare.")
@@ -74,6 +83,10 @@ final class RosterCommand {
         Roster roster = draft.roster();
         System.out.println("Exchange " + roster.name() + ": " + roster.members().size() + " members, of which "
                 + roster.group(0).maxFaulty() + " may fail or lie.");
+        System.out.println(
+                roster.diskGib() == Roster.NO_DISK_STATED
+                        ? "It states no disk, so nothing keeps one member from filling the disks."
+                        : LimitCommand.atFounding(roster));
         for (int member = 0; member < roster.members().size(); member++) {
             print(draft, member);
         }

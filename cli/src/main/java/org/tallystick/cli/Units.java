@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -44,6 +45,18 @@ final class Units {
         @Override
         public Long convert(String text) {
             return BYTES.parse(text);
+        }
+    }
+
+    /** A node's disk, in whole GiB. */
+    static final class Disk implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            long gib = BYTES.parse(text) >> 30;
+            if (gib < Roster.MIN_DISK_GIB || gib > Roster.MAX_DISK_GIB) {
+                throw new TypeConversionException("a node's disk must be from 8GiB to 16384TiB");
+            }
+            return (int) gib;
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import org.agrona.collections.Object2LongHashMap;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 
@@ -13,11 +14,15 @@ final class Allowances {
     /** Kept for slices that can be logged at once, so that ones that cannot do not crowd them out. */
     private static final long RESERVE_BYTES = 8L * Limits.MIB;
 
+    /** For each member's proposals and votes, from each origin. No other traffic can take it (P9). */
+    private static final long COURIER_BYTES = 128L * Limits.KIB;
+
     private static final int OVERHEAD_BYTES = 512;
 
     private final int self;
     private final long[] byOrigin;
     private final long[] byLocalIssuer;
+    private final long[][] couriersByOrigin;
     private final long guestBytes;
     private final Object2LongHashMap<PublisherId> byLocalPublisher = new Object2LongHashMap<>(0);
 
@@ -25,11 +30,15 @@ final class Allowances {
         self = seat.member();
         byOrigin = new long[seat.size()];
         byLocalIssuer = new long[seat.size()];
+        couriersByOrigin = new long[seat.size()][seat.size()];
         // A member can invent any number of apps, so those of all the liars together must leave half for the rest.
         guestBytes = LOCAL_BYTES / (2L * seat.maxFaulty());
     }
 
     boolean hasRoom(Backlog.Request request, boolean isNext) {
+        if (Courier.carriesGovernance(request.header())) {
+            return couriersByOrigin[request.origin()][request.issuer()] < (isNext ? 2 : 1) * COURIER_BYTES;
+        }
         long reserve = isNext ? RESERVE_BYTES : 0;
         if (request.origin() != self) {
             return byOrigin[request.origin()] < PEER_BYTES + reserve;
@@ -50,6 +59,10 @@ final class Allowances {
 
     private void add(Backlog.Request request, long sign) {
         long bytes = sign * (request.submission().sizeBytes() + OVERHEAD_BYTES);
+        if (Courier.carriesGovernance(request.header())) {
+            couriersByOrigin[request.origin()][request.issuer()] += bytes;
+            return;
+        }
         byOrigin[request.origin()] += bytes;
         if (request.origin() == self) {
             byLocalIssuer[request.header().publisher().app().member()] += bytes;

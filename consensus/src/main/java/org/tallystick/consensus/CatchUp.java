@@ -78,15 +78,18 @@ final class CatchUp {
 
     void onReply(Peer peer, HistoryReply reply) {
         boolean helped = false;
+        boolean lacksRoom = false;
         long replyBytes = 0;
         var starts = reply.startsByPartition();
         for (CertifiedRange range : reply.ranges()) {
             replyBytes += range.sizeBytes();
             Partition partition = partitions.get(range.partition());
-            if (partition != null && range.last().height() > partition.certifiedHeight() && context.canStoreBatches()) {
+            if (partition != null && range.last().height() > partition.certifiedHeight() && !context.isDiskBehind()) {
                 LogStart start = starts.get(partition.id);
                 long heightBefore = partition.certifiedHeight();
-                if (settlement.adopt(partition, range)) {
+                if (!context.diskSpace.mayStore(range.batches())) {
+                    lacksRoom = true;
+                } else if (settlement.adopt(partition, range)) {
                     helped = true;
                 } else if (start != null
                         && start.snapshot().height() > partition.certifiedHeight()
@@ -107,7 +110,8 @@ final class CatchUp {
             source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Context.NEVER);
             source.asked = List.of();
             pace.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
-            source.busyUntil = helped ? context.now : context.now + GRACE_MICROS;
+            // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
+            source.busyUntil = context.now + (lacksRoom ? REPLY_TIMEOUT_MICROS : helped ? 0 : GRACE_MICROS);
             if (helped) {
                 fetch();
             }
@@ -208,7 +212,7 @@ final class CatchUp {
     private void fetch() {
         List<Peer> others = peers.others();
         firstToAsk = (firstToAsk + 1) % others.size();
-        for (int i = 0; i < others.size() && context.canStoreBatches() && pace.allowsQuery(); i++) {
+        for (int i = 0; i < others.size() && !context.isDiskBehind() && pace.allowsQuery(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
             if (peers.isAlive(peer.member) && context.now >= sources.get(peer.member).busyUntil) {
                 fetchFrom(peer);
@@ -218,6 +222,10 @@ final class CatchUp {
 
     private void fetchFrom(Peer peer) {
         var asked = new ArrayList<Partition>();
+        Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
+        if (governance != null && context.diskSpace == DiskSpace.EXHAUSTED) {
+            peer.claims.putFirst(Catalog.GOVERNANCE_PARTITION, governance);
+        }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = partitions.get(entry.getKey());
             if (partition != null && isDue(partition, entry.getValue())) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -51,6 +51,7 @@ final class Chain {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
+        context.diskShares.charge(summary);
         this.sequences = new Sequences(context, certified.partition(), sequences);
         this.certified = certified;
         onHeadMoved();
@@ -140,9 +141,12 @@ final class Chain {
         return checkpointDueAtMillis;
     }
 
-    /** Call it only for the governance log. */
-    boolean backsBarrier() {
-        return backed.stream().anyMatch(link -> Enactment.isBarrier(link.batch()));
+    /**
+     * The governance log takes one batch at a time. So the catalog is at a new batch's parent when that is judged, and whether it
+     * fits its members' shares, or follows a change of the roster, is the same at every replica.
+     */
+    boolean awaitsGovernanceCertificate() {
+        return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
     long checkpointedUnder() {
@@ -271,6 +275,7 @@ final class Chain {
     void skipTo(LogStart start) {
         backOnly(List.of());
         certified = start.snapshot().head();
+        context.diskShares.release(summary);
         summary = LogSummary.at(start);
         var states = new HashMap<PublisherId, SequenceState>();
         start.sequences().forEach(entry -> states.put(entry.publisher(), SequenceState.of(entry)));
@@ -289,7 +294,7 @@ final class Chain {
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
             sequences.certify(batch.slices());
-            summary.add(batch);
+            context.diskShares.add(summary, batch);
             certified = batch.head();
         }
         onHeadMoved();

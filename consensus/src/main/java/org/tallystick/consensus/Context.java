@@ -14,6 +14,7 @@ final class Context {
     final Pace pace;
     final Outbox outbox;
     final Custody custody;
+    final DiskShares diskShares;
     final Epochs epochs;
 
     /** Monotonic, in microseconds. */
@@ -54,14 +55,11 @@ final class Context {
         this.pace = new Pace(tuning.paceMicros());
         this.outbox = new Outbox(pace, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
         this.epochs = new Epochs(seat, effects);
+        this.diskShares = new DiskShares(seat.size());
         this.custody = new Custody(seat.size());
     }
 
-    /** False while the disk is too slow or too full. The replica catches up later. */
-    boolean canStoreBatches() {
-        return !isDiskBehind() && diskSpace != DiskSpace.EXHAUSTED;
-    }
-
+    /** While it is, the replica stores no batches. It catches up later. */
     boolean isDiskBehind() {
         return outbox.isBacklogged() || isStoreFull;
     }
@@ -71,9 +69,7 @@ final class Context {
      * must not be dropped, or a quorum would lack it and only a view change would help.
      */
     boolean canTakeProposals() {
-        return outbox.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE
-                && diskSpace != DiskSpace.EXHAUSTED
-                && !isStoreFull;
+        return outbox.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE && !isStoreFull;
     }
 
     int self() {

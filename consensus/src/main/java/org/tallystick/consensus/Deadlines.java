@@ -113,9 +113,13 @@ final class Deadlines {
             if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
                 continue;
             }
-            if (context.diskSpace != DiskSpace.ENOUGH || context.isStoreFull) {
+            if (!context.diskSpace.takesSlicesFor(partition.id) || context.isStoreFull) {
                 // The leader is probably out of room too, and the next would be.
                 backlog.restartTimer(context.now);
+            } else if (context.diskShares.isFullFor(backlog.first().header())) {
+                requests.giveUp(partition, backlog);
+                backlogs.remove();
+                partition.markChanged();
             } else if (requests.isOverItsRate(backlog)) {
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {

@@ -82,7 +82,7 @@ final class GovernanceFollower {
     void onReply(HistoryReply reply) {
         for (CertifiedRange range : reply.ranges()) {
             ChainHead head = partitions.governanceHead();
-            if (range.partition() == head.partition() && context.canStoreBatches()) {
+            if (range.partition() == head.partition() && !context.isDiskBehind()) {
                 List<Batch> fresh = range.batches().stream()
                         .filter(batch -> batch.height() > head.height())
                         .toList();

@@ -216,7 +216,9 @@ final class Ordering {
     private boolean isNext(Chain chain, Batch batch) {
         return chain.tip().isFollowedBy(batch.header())
                 && batch.header().governanceHeight() <= partitions.governanceHeight()
-                && !(batch.partition() == Catalog.GOVERNANCE_PARTITION && chain.backsBarrier())
+                && !chain.awaitsGovernanceCertificate()
+                && context.diskSpace.mayPrepare(batch)
+                && context.diskShares.mayPrepare(batch)
                 && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES);
     }
 
@@ -228,7 +230,8 @@ final class Ordering {
             return false;
         }
         if (header.epoch() != context.epochs.at(header.governanceHeight())
-                || (partition.id == Catalog.GOVERNANCE_PARTITION && !keepsEpochsApart(slot.batch))) {
+                || (partition.id == Catalog.GOVERNANCE_PARTITION
+                        && !(keepsEpochsApart(slot.batch) && fitsShares(partition, slot.batch)))) {
             return false;
         }
         if (slot.batch.checkpoint() != null) {
@@ -244,6 +247,12 @@ final class Ordering {
                 && partition.chain.sequences().areNext(slot.batch.slices());
     }
 
+    private boolean fitsShares(Partition partition, Batch batch) {
+        return batch.slices().stream()
+                .allMatch(
+                        partitions.governanceSharesFor(partition, batch.header().timeMillis()));
+    }
+
     /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */
     private boolean keepsEpochsApart(Batch batch) {
         return batch.header().epoch() == partitions.enactedEpoch()
@@ -254,7 +263,7 @@ final class Ordering {
     private void commit(Partition partition, Slot slot, Proofs proofs) {
         boolean shouldAttest = !slot.isAttested && partition.maySpeak();
         boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
-        if (!shouldAttest && !isCertified) {
+        if ((!shouldAttest && !isCertified) || (!slot.isPrepared && !context.diskSpace.mayStore(List.of(slot.batch)))) {
             return;
         }
         // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -13,6 +14,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 
 /** The partitions that this node hosts, as the governance log has created them. */
@@ -48,6 +50,7 @@ final class Partitions {
             governance.mayPropose = true;
         }
         recovered.governance().forEach(batch -> create(batch, stored));
+        context.diskShares.onGovernance(catalog);
         rights = new Rights(context, catalog);
         rates = new Rates(context, catalog);
     }
@@ -84,6 +87,15 @@ final class Partitions {
         return settled.at(context.now);
     }
 
+    /** Is shown the slices of a partition's next batch in turn, and passes those that fit their shares of the governance log. */
+    Predicate<Slice> governanceSharesFor(Partition partition, long timeMillis) {
+        return partition.id == Catalog.GOVERNANCE_PARTITION ? catalog.shares().trial(timeMillis)::admit : _ -> true;
+    }
+
+    SharesInUse sharesInUse(int member) {
+        return SharesInUse.of(member, catalog, context);
+    }
+
     void applyGovernance(Batch batch) {
         settled.onLearned(batch.height(), context.now);
         context.outbox.hurry();
@@ -95,6 +107,7 @@ final class Partitions {
         }
         rights.onLearned(batch.height());
         rates.onGovernance();
+        context.diskShares.onGovernance(catalog);
     }
 
     private List<Partition> create(Batch batch, Map<Integer, RecoveredPartition> stored) {

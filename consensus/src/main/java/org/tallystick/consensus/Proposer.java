@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
@@ -78,11 +78,11 @@ final class Proposer {
     private boolean hasRecordsToPropose(Partition partition) {
         return partition.drainedAt != partition.chain.rewinds()
                 && !partition.backlogs.isEmpty()
-                && context.diskSpace == DiskSpace.ENOUGH;
+                && context.diskSpace.takesSlicesFor(partition.id);
     }
 
     private boolean canPropose() {
-        return context.isDiskVouchedFor && rounds.hasRoomToPropose(context.self()) && context.canStoreBatches();
+        return context.isDiskVouchedFor && rounds.hasRoomToPropose(context.self()) && !context.isDiskBehind();
     }
 
     private void propose() {
@@ -137,7 +137,7 @@ final class Proposer {
             return new Proposal.Entry(partition.view(), inherited, List.of());
         }
         if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)
-                || (partition.id == Catalog.GOVERNANCE_PARTITION && partition.chain.backsBarrier())) {
+                || partition.chain.awaitsGovernanceCertificate()) {
             return null;
         }
         Seat seat = context.seat;
@@ -184,10 +184,12 @@ final class Proposer {
     /** Takes each publisher's next slices. Those that filled a batch go to the back of the line for the next. */
     private List<Submission> choose(Partition partition) {
         requests.dropIndebted(partition);
+        requests.dropOverDiskShare(partition);
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
         Sequences sequences = partition.chain.sequences();
         Sequences.Trial quotas = sequences.trial();
+        Predicate<Slice> fitsShares = partitions.governanceSharesFor(partition, context.wallMillis);
         long governanceHeight = governanceHeightFor(partition);
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = sequences.atTip(entry.getKey());
@@ -195,6 +197,7 @@ final class Proposer {
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
                 if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
+                        || !fitsShares.test(next.submission().slice())
                         || !quotas.admit(next.header())) {
                     break;
                 }

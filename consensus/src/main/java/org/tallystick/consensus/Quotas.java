@@ -10,28 +10,25 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 
 /**
- * Counts, for each member's apps, what a partition must remember for ever: its publishers, and in the governance log its
- * records too. Each member has an equal share, so that one who abuses it shuts out nobody's apps but its own (P6). In the
+ * Counts, for each member's apps, what a partition must remember for ever: its publishers.
+ * Each member has an equal share, so that one who abuses it shuts out nobody's apps but its own (P6). In the
  * governance log a member's {@link Courier} has a share apart from its other apps.
  */
 final class Quotas {
     private final int members;
     private final boolean isGovernance;
     private final int[] publishers;
-    private final long[] records;
 
     Quotas(int partition, int members) {
         this.members = members;
         isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
         publishers = new int[isGovernance ? 2 * members : members];
-        records = new long[publishers.length];
     }
 
     private Quotas(Quotas original) {
         members = original.members;
         isGovernance = original.isGovernance;
         publishers = original.publishers.clone();
-        records = original.records.clone();
     }
 
     Quotas copy() {
@@ -40,19 +37,13 @@ final class Quotas {
 
     void recount(Map<PublisherId, SequenceState> sequences) {
         Arrays.fill(publishers, 0);
-        Arrays.fill(records, 0);
-        sequences.forEach((publisher, state) -> {
-            publishers[shareOf(publisher)]++;
-            records[shareOf(publisher)] += state.nextSequence();
-        });
+        sequences.keySet().forEach(publisher -> publishers[shareOf(publisher)]++);
     }
 
     boolean hasRoomFor(SliceHeader slice) {
         int share = shareOf(slice.publisher());
-        int maxRecords = share < members ? Catalog.MAX_COMMANDS_PER_MEMBER : Courier.MAX_COMMANDS;
-        return (slice.firstSequence() != 0
-                        || publishers[share] < Limits.MAX_PUBLISHERS_PER_PARTITION / publishers.length)
-                && (!isGovernance || records[share] + slice.count() <= maxRecords);
+        return slice.firstSequence() != 0
+                || publishers[share] < Limits.MAX_PUBLISHERS_PER_PARTITION / publishers.length;
     }
 
     /** Counts the slice, unless there is no room for it. */
@@ -61,7 +52,6 @@ final class Quotas {
         if (hasRoom) {
             int share = shareOf(slice.publisher());
             publishers[share] += slice.firstSequence() == 0 ? 1 : 0;
-            records[share] += slice.count();
         }
         return hasRoom;
     }

@@ -405,6 +405,13 @@ public final class Replica {
                 Arrays.stream(led).boxed().toList());
     }
 
+    /** By member. */
+    public List<SharesInUse> sharesInUse() {
+        return IntStream.range(0, context.seat.size())
+                .mapToObj(partitions::sharesInUse)
+                .toList();
+    }
+
     public Leadership leadership() {
         return Leadership.of(partitions.all());
     }

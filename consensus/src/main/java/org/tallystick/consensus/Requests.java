@@ -53,8 +53,10 @@ final class Requests {
             if (isLocal(request)) {
                 context.effects.passed(header);
             }
-        } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
+        } else if (isLocal(request) && !context.diskSpace.takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
+        } else if (isLocal(request) ? context.diskShares.isFullFor(header) : !context.diskShares.mayPropose(header)) {
+            refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (!isCheckedEnough(partition, request)
@@ -194,6 +196,13 @@ final class Requests {
         }
     }
 
+    /** A slice may have been waiting since before its member's share was full. Its home sends it again, and that wakes the leader. */
+    void dropOverDiskShare(Partition partition) {
+        if (context.diskShares.isAnyFull()) {
+            drop(partition, request -> !context.diskShares.mayPropose(request.header()), Refusal.OVER_DISK_SHARE);
+        }
+    }
+
     private boolean drop(Partition partition, Predicate<Backlog.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
@@ -278,7 +287,15 @@ final class Requests {
     boolean isNext(Partition partition, Backlog.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && !partition.chain.isFullFor(request.header());
+                && !isOverQuota(partition, request);
+    }
+
+    /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
+    private boolean isOverQuota(Partition partition, Backlog.Request request) {
+        return partition.chain.isFullFor(request.header())
+                || !partitions
+                        .governanceSharesFor(partition, context.wallMillis - context.tuning.clockToleranceMillis())
+                        .test(request.submission().slice());
     }
 
     void sendToNewLeader(Partition partition) {
@@ -326,7 +343,11 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             release(request);
-            refuse(request, partition.chain.isFullFor(request.header()) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
+            refuse(
+                    request,
+                    context.diskShares.isFullFor(request.header())
+                            ? Refusal.OVER_DISK_SHARE
+                            : isOverQuota(partition, request) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
         }
     }
 

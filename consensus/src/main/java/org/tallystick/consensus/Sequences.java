@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTree;
@@ -27,14 +26,10 @@ final class Sequences {
     private final SequenceRows rows;
     private final Quotas certifiedQuotas;
 
-    /** If so, every slice counts against a quota. Elsewhere only a publisher's first does. */
-    private final boolean isGovernance;
-
     private Quotas quotasAtTip;
 
     Sequences(Context context, int partition, Map<PublisherId, SequenceState> certified) {
         rows = new SequenceRows(context.boot);
-        isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
         certifiedQuotas = new Quotas(partition, context.seat.size());
         certifiedQuotas.recount(certified);
         quotasAtTip = certifiedQuotas.copy();
@@ -64,7 +59,7 @@ final class Sequences {
     }
 
     private boolean isCounted(SliceHeader slice) {
-        return isGovernance || slice.firstSequence() == 0;
+        return slice.firstSequence() == 0;
     }
 
     /** For trying out the slices of a batch that would follow the tip. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -20,8 +21,9 @@ import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GovernanceShares;
+import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -108,14 +110,15 @@ class AttackTest {
                         .inspect(group.firstSlices(LIAR, 0, IntStream.of(0), MEBIBYTE)
                                 .getFirst()))
                 .isInstanceOf(NoSuchElementException.class);
-        int publishers = 1_000;
-        for (int sequence = 0; sequence < Catalog.MAX_COMMANDS_PER_MEMBER / publishers; sequence++) {
-            liar.submit(group.slices(LIAR, 0, IntStream.range(0, publishers), sequence, new byte[100]));
+        List<byte[]> padding = Collections.nCopies(500, new byte[100]);
+        long cost = GovernanceShares.costOf(
+                group.newApp(LIAR, "padder").slice(0, 0, padding).slice());
+        for (int app = 0; app < Limit.GOVERNANCE_BYTES.atFounding() / cost; app++) {
+            liar.submit(List.of(group.newApp(LIAR, "padder").slice(0, 0, padding)));
             group.runFor(SECOND / 10);
         }
         long height = victim.height(0);
-        liar.submit(
-                group.slices(LIAR, 0, IntStream.of(0), Catalog.MAX_COMMANDS_PER_MEMBER / publishers, new byte[100]));
+        liar.submit(List.of(group.newApp(LIAR, "padder").slice(0, 0, padding)));
         group.runFor(3 * SECOND);
 
         assertThat(liar.refusals).containsExactly(Refusal.OVER_QUOTA);

@@ -169,6 +169,43 @@ final class MemoryGroup {
                 .toList();
     }
 
+    /** An app with keys of its own. */
+    final class App {
+        private final PrivateKeys own = PrivateKeys.generate(random);
+        private final Credential issued;
+        private final List<TagKey> tagKeys;
+
+        private App(int issuer, String name) {
+            issued = Credential.issue(
+                    roster.exchange(), authorities.get(issuer), new AppId(issuer, name, own.publicKeys()));
+            tagKeys = keys.stream()
+                    .map(node -> own.agreement()
+                            .agree(node.publicKeys().agreement(), roster.exchange(), id())
+                            .orElseThrow())
+                    .toList();
+        }
+
+        AppId id() {
+            return issued.app();
+        }
+
+        Submission slice(int partition, long sequence, List<byte[]> contents) {
+            var records = Records.of(contents);
+            var header =
+                    new SliceHeader(new PublisherId(id(), 0), partition, 0, sequence, records.count(), records.root());
+            var slice = new Slice(
+                    header,
+                    Authorship.sign(roster.exchange(), own.signing(), List.of(header))
+                            .getFirst(),
+                    records);
+            return new Submission(slice, Admission.of(issued, tagKeys, slice));
+        }
+    }
+
+    App newApp(int issuer, String name) {
+        return new App(issuer, name);
+    }
+
     PublisherId publisher(int instance) {
         return new PublisherId(credential.app(), instance);
     }

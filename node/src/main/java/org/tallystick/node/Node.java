@@ -38,6 +38,7 @@ import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.Scrubber;
+import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.upkeep.SpaceWatch;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
@@ -51,7 +52,6 @@ import org.tallystick.serving.Serving;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.Store;
-import org.tallystick.storage.StoreOptions;
 import org.tallystick.transport.Identity;
 import org.tallystick.transport.Listener;
 import org.tallystick.transport.Transport;
@@ -144,7 +144,7 @@ public final class Node implements AutoCloseable {
                 DataFolder.open(
                         config.dataFolder(),
                         seat,
-                        StoreOptions.DEFAULT.with(Keeping.onDisk(config.diskMibPerSecond())),
+                        wiring.storeSizes().with(Keeping.onDisk(config.diskMibPerSecond())),
                         wiring::disk,
                         LOG::info),
                 Store::close);
@@ -166,6 +166,7 @@ public final class Node implements AutoCloseable {
         Chores watch = own(new Chores("watch", onFailure), Chores::close);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+        new ShareGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
         keeper.report(watch, replicaThread.newInbox(), statistics);
         var scrubber = new Scrubber(
                 seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);

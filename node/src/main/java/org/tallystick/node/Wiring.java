@@ -7,6 +7,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.peers.PeerReceiver;
 import org.tallystick.node.peers.PeerSender;
+import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
 
 /**
@@ -19,6 +20,11 @@ public interface Wiring {
 
     default Disk disk(Disk real) {
         return real;
+    }
+
+    /** Smaller ones let a test fill a disk with little data. */
+    default StoreOptions storeSizes() {
+        return StoreOptions.DEFAULT;
     }
 
     /** Where to connect to a peer. Asked at each attempt. Each connection carries messages from the end that made it. */

@@ -14,5 +14,8 @@ public interface ClientLink {
     /** While it is paused, requests should stay in the socket, which holds the client back. It never calls back. */
     void setPaused(boolean pauses);
 
+    /** The app's credential has been revoked since the session began. It never calls back. */
+    default void onRevoked() {}
+
     void close(String reason);
 }

@@ -7,6 +7,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.wire.Refusal;
@@ -57,7 +58,7 @@ final class Intake {
         shard.reassurance.start();
         int costBytes = costOf(slice);
         boolean isOrdinary = isOrdinary(slice);
-        boolean isHeld = !waiting.isEmpty() || !door.isOpen(isOrdinary);
+        boolean isHeld = !waiting.isEmpty() || !(door.isOpen(isOrdinary) || skipsTheQueue(slice));
         habit.add(slice.submission().sizeBytes(), isHeld || door.isStrained(), shard.nowMicros);
         if (!isHeld) {
             return submit(slice, costBytes, isOrdinary ? door.ordinary : door.bulk);
@@ -78,6 +79,11 @@ final class Intake {
             door.enqueue(this);
         }
         return true;
+    }
+
+    /** A member's proposal or vote waits for no other traffic (P9). Couriers have few connections, and each gets one at a time. */
+    private boolean skipsTheQueue(Authentic slice) {
+        return tickets.isEmpty() && Courier.carriesGovernance(slice.submission().header());
     }
 
     /** A connection that is not being read would get no answer to its pings, so it is answered unasked. */

@@ -13,6 +13,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -20,6 +21,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -96,6 +98,11 @@ public final class Serving {
     /** The shard that runs on the thread with this index. */
     public Shard shard(int index) {
         return mailboxes.get(index).shard;
+    }
+
+    /** Any thread may call this. */
+    public boolean isRevoked(AppId app) {
+        return permissions.revokedAt(app) != Revocations.NEVER;
     }
 
     /** See {@link Effects#certified}. The list must not change afterwards. */

@@ -172,13 +172,17 @@ public final class Session {
         return height < revokedAtHeight;
     }
 
-    boolean isRevoked() {
+    public boolean isRevoked() {
         return revokedAtHeight != Revocations.NEVER;
     }
 
     void onRightsRevised() {
+        boolean wasRevoked = isRevoked();
         revokedAtHeight = shard.permissions.revokedAt(app);
         subscriptions.endForbidden();
+        if (isRevoked() && !wasRevoked) {
+            link.onRevoked();
+        }
     }
 
     void settleLater() {

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Submission;
@@ -185,6 +186,20 @@ class AdmissionTest {
         node.submitted.clear();
 
         node.connect(node.customs).publish(node.slice(node.customs, HEALTHY, 0, "release"));
+
+        assertThat(node.submitted).hasSize(1);
+    }
+
+    @Test
+    void aMembersVoteDoesNotWaitBehindItsAppsTrafficButGoesInAlone() {
+        Submission stuck =
+                node.slice(node.customs, node.customs.keys().signing(), FROZEN, 7, List.of(new byte[10_000]));
+        IntStream.range(0, 500).forEach(_ -> node.connect(node.customs).publish(stuck));
+        assertThat(node.submitted).hasSizeLessThan(500);
+        node.submitted.clear();
+        FakeNode.App courier = node.newApp(0, Courier.NAME);
+
+        node.connect(courier).publish(node.slice(courier, 0, 0, "vote"), node.slice(courier, 0, 1, "another"));
 
         assertThat(node.submitted).hasSize(1);
     }

@@ -125,6 +125,10 @@ final class FakeNode implements ServingHost, ShardThread {
         syncAndRun();
     }
 
+    App newApp(int member, String name) {
+        return issue(seat.roster(), authorities, member, name, random);
+    }
+
     private static App issue(Roster roster, List<SigningKey> authorities, int member, String name, Random random) {
         var keys = PrivateKeys.generate(random);
         return new App(

@@ -63,6 +63,17 @@ class FoundingFilesTest {
     }
 
     @Test
+    void theStatedDiskIsPartOfTheFingerprint() throws IOException {
+        Path file = folder.resolve("stated.json");
+        RosterFile.write(file, MemberFile.assemble("tidewater", 500, members));
+        assertThat(RosterFile.read(file).diskGib()).isEqualTo(500);
+
+        Files.writeString(file, Files.readString(file).replaceFirst("(diskGib\\W+)500", "$1501"));
+
+        assertThatThrownBy(() -> RosterFile.read(file)).hasMessageContaining("has been changed");
+    }
+
+    @Test
     void aRosterSignedByAllStaysGoodWhenNodesMove() throws IOException {
         new RosterFile(roster, signatures).write(file);
         assertThat(RosterFile.readSigned(file)).isEqualTo(roster);

@@ -28,6 +28,9 @@ record RosterKeys(byte[] exchange, int epoch, List<byte[]> authorities, List<Lis
             }
             groups.add(keys);
         }
+        if (roster.has("diskGib")) {
+            founding.u32(roster.get("diskGib").asInt());
+        }
         byte[] exchange = hex(roster, "exchange");
         int epoch = roster.required("epoch").asInt();
         if (epoch == 0 && !Arrays.equals(exchange, Output.hash(5, founding.bytes()))) {

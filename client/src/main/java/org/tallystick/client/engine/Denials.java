@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.governance.Prospect;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
@@ -84,6 +87,32 @@ final class Denials {
                         + right.holders() + " are " + topic.access().of(right) + ". "
                         + Prospect.of(List.of(), catalog).whoCanGrant()
                         + " can grant that. Any member can propose it with `tally propose access`.");
+    }
+
+    /** Says when the app's share of the governance log has room for the command, if the log shows that it is what was in the way. */
+    void explainQuota(Encodable command, ClientException refusal, Consumer<ClientException> failure) {
+        governance.await(
+                catalog -> false,
+                GovernanceReader.Assurance.BEST_EFFORT,
+                context.requestDeadline(),
+                (catalog, isConfirmed) -> {
+                    long roomAt = catalog.shares()
+                            .roomAtMillis(
+                                    context.identity.credential().app(), GovernanceShares.costOf(command.encode()));
+                    failure.accept(roomAt <= catalog.head().timeMillis() ? refusal : usedUp(roomAt));
+                },
+                error -> failure.accept(refusal));
+    }
+
+    private static ClientException usedUp(long roomAtMillis) {
+        return new ClientException(
+                Failure.OVER_QUOTA,
+                "Nothing was logged: this credential or its member has used up its share of the governance log. "
+                        + (roomAtMillis == Long.MAX_VALUE
+                                ? "The share is too small for this command. "
+                                : "It comes back gradually, and has room for this by "
+                                        + Instant.ofEpochMilli(roomAtMillis) + ". ")
+                        + "Revoking a credential gives its member back what it used, and a quorum can raise the limit 'governance-bytes'.");
     }
 
     static String deleted(Topic topic) {

@@ -267,6 +267,11 @@ final class Outbox implements Traffic {
         } else if (reason == Refusal.THROTTLED && route.uses(from)) {
             outcomes.blame(context.roster.memberName(from.member)
                     + " says that this app or its member is over its agreed rate: see `tally limit list`");
+        } else if (reason == Refusal.OVER_DISK_SHARE && route.uses(from)) {
+            outcomes.blame(
+                    context.roster.memberName(from.member)
+                            + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
+                            + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
         if (flight.lane.couldBeRefused(flight, reason)) {
             if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason)) {

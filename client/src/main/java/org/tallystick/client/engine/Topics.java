@@ -297,6 +297,10 @@ final class Topics {
             commands = new PublisherEngine(context, routes, this, options, bytes -> {});
         }
         commands.sendCommand(command).whenComplete((receipt, error) -> {
+            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+                denials.explainQuota(command, refusal, result::completeExceptionally);
+                return;
+            }
             if (error != null) {
                 result.completeExceptionally(error);
                 return;

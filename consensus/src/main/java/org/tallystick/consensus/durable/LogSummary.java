@@ -28,6 +28,7 @@ public final class LogSummary implements Encodable {
     private final Accumulator history;
 
     private final Marks marks;
+    private final RetainedBytes retained;
 
     /** The first mark's time, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
@@ -43,6 +44,7 @@ public final class LogSummary implements Encodable {
     private LogSummary(
             Accumulator history,
             Marks marks,
+            RetainedBytes retained,
             long totalBytes,
             long unsealedBytes,
             long unsealedSinceMillis,
@@ -51,6 +53,7 @@ public final class LogSummary implements Encodable {
         this.checkpointedUnder = checkpointedUnder;
         this.history = history;
         this.marks = marks;
+        this.retained = retained;
         onMarksChanged();
         this.totalBytes = totalBytes;
         this.unsealedBytes = unsealedBytes;
@@ -59,7 +62,8 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary empty(ChainHead genesis) {
-        return new LogSummary(new Accumulator(), new Marks(Snapshot.empty(genesis)), 0, 0, 0, 0, 0);
+        return new LogSummary(
+                new Accumulator(), new Marks(Snapshot.empty(genesis)), new RetainedBytes(), 0, 0, 0, 0, 0);
     }
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
@@ -67,6 +71,7 @@ public final class LogSummary implements Encodable {
         return new LogSummary(
                 logStart.history().copy(),
                 new Marks(logStart.snapshot()),
+                new RetainedBytes(),
                 logStart.snapshot().totalBytes(),
                 0,
                 0,
@@ -78,6 +83,7 @@ public final class LogSummary implements Encodable {
         return new LogSummary(
                 history.copy(),
                 marks.copy(),
+                retained.copy(),
                 totalBytes,
                 unsealedBytes,
                 unsealedSinceMillis,
@@ -93,6 +99,11 @@ public final class LogSummary implements Encodable {
     /** The governance height of the last checkpoint, or 0. */
     public long checkpointedUnder() {
         return checkpointedUnder;
+    }
+
+    /** Adds to each member's total, or with a sign of -1 takes from it, what its apps have above the trim point. */
+    public void addRetainedTo(long[] bytesByMember, int sign) {
+        retained.addTo(bytesByMember, sign);
     }
 
     /** The tree over the chain hashes so far. */
@@ -118,15 +129,18 @@ public final class LogSummary implements Encodable {
         if (checkpoint == null) {
             unsealedSinceMillis = unsealedBytes == 0 ? time : unsealedSinceMillis;
             unsealedBytes += batch.sizeBytes();
+            retained.add(batch);
             return;
         }
         if (unsealedBytes > 0) {
             if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), checkpoint.retention())) {
                 marks.removeLast();
             }
+            retained.onMark(marks.lastHeight(), checkpoint.here().height());
             marks.add(time, checkpoint.here());
         }
         marks.trimTo(checkpoint.start());
+        retained.trimTo(checkpoint.start().height());
         onMarksChanged();
         unsealedBytes = 0;
         unsealedSinceMillis = 0;
@@ -185,13 +199,22 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        return new LogSummary(Accumulator.read(in), Marks.read(in), in.u64(), in.u64(), in.u64(), in.u64(), in.u64());
+        return new LogSummary(
+                Accumulator.read(in),
+                Marks.read(in),
+                RetainedBytes.read(in),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                in.u64());
     }
 
     @Override
     public void write(ByteWriter out) {
         out.put(history)
                 .put(marks)
+                .put(retained)
                 .i64(totalBytes)
                 .i64(unsealedBytes)
                 .i64(unsealedSinceMillis)

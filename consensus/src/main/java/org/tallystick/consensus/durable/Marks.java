@@ -58,6 +58,11 @@ final class Marks implements Encodable {
         return BigEndian.getLong(bytes, placeOf(mark) + Long.BYTES + HEIGHT_AT);
     }
 
+    /** That of the trim point, if there is no mark. */
+    long lastHeight() {
+        return count == 0 ? BigEndian.getLong(bytes, HEIGHT_AT) : height(count - 1);
+    }
+
     long totalBytes(int mark) {
         return BigEndian.getLong(bytes, placeOf(mark) + Long.BYTES + TOTAL_BYTES_AT);
     }

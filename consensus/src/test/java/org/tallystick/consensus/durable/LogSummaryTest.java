@@ -30,6 +30,7 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.AppId;
 
 class LogSummaryTest {
+    private static final int MEMBERS = 3;
     private static final long SECOND = 1000;
     private static final ChainHead GENESIS = ChainHead.genesis(Accumulator.EMPTY_ROOT, 1);
     private static final PrivateKeys KEYS = PrivateKeys.generate(new Random(1));
@@ -78,6 +79,23 @@ class LogSummaryTest {
     }
 
     @Test
+    void eachMemberIsChargedExactlyWhatItHasAboveTheTrimPoint() {
+        retention = new Retention(100 * SECOND, 50_000);
+        for (int second = 0; second < 1000; second++) {
+            passSecond(second % 400 < 250);
+            var expected = new long[MEMBERS];
+            batches.stream()
+                    .skip(summary.start().height())
+                    .flatMap(batch -> batch.slices().stream())
+                    .forEach(slice ->
+                            expected[slice.header().publisher().app().member()] += RetainedBytes.costOf(slice));
+            var charged = new long[MEMBERS];
+            summary.addRetainedTo(charged, 1);
+            assertThat(charged).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void aReplicaThatStartsAtAnyTrimPointEndsUpWithTheSameSummary() {
         var random = new Random(2);
         int tried = 0;
@@ -105,7 +123,7 @@ class LogSummaryTest {
         if (withRecord) {
             var records = Records.of(List.of(new byte[1000]));
             var header = new SliceHeader(
-                    new PublisherId(new AppId(0, "app", KEYS.publicKeys()), 0),
+                    new PublisherId(new AppId((int) (head.nextOffset() % MEMBERS), "app", KEYS.publicKeys()), 0),
                     1,
                     0,
                     head.nextOffset(),

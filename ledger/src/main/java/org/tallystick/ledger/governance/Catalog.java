@@ -30,14 +30,12 @@ public final class Catalog {
     /** Bounds a node's memory, whatever apps ask for. */
     public static final int MAX_PARTITIONS_PER_GROUP = 50_000;
 
-    /** The log is never trimmed and everyone replays it, so each member's apps may add only so much. */
-    public static final int MAX_COMMANDS_PER_MEMBER = 20_000;
-
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 512;
 
     private final Topics topics = new Topics();
-    private final Rules rules = new Rules();
+    private final Rules rules;
+    private final GovernanceShares shares = new GovernanceShares(this);
     private final Revocations revocations = new Revocations();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
@@ -47,6 +45,7 @@ public final class Catalog {
 
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
+        rules = new Rules(this.roster);
         topics.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
@@ -63,6 +62,7 @@ public final class Catalog {
         }
         head = batch.head();
         changedAtHead.clear();
+        shares.charge(batch.slices());
         int firstNew = topics.nextPartition();
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
@@ -169,6 +169,10 @@ public final class Catalog {
         return rules;
     }
 
+    public GovernanceShares shares() {
+        return shares;
+    }
+
     public Revocations revocations() {
         return revocations;
     }
@@ -244,6 +248,7 @@ public final class Catalog {
 
     void revoke(Revoke revoke) {
         revocations.add(revoke, head.height());
+        shares.writeOff(revoke);
         revisedAtHeight = head.height();
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.ledger.governance;
 
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 
 /**
@@ -9,11 +10,16 @@ import org.tallystick.ledger.roster.AppId;
  */
 public final class Courier {
     public static final String NAME = "authority";
-    public static final int MAX_COMMANDS = 2_800;
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 8 * Limits.KIB;
 
     private Courier() {}
+
+    /** True for the slices for which a node keeps room, however busy it is. */
+    public static boolean carriesGovernance(SliceHeader slice) {
+        return slice.partition() == Catalog.GOVERNANCE_PARTITION
+                && is(slice.publisher().app());
+    }
 
     public static boolean is(AppId app) {
         return app.name().equals(NAME);

@@ -4,7 +4,7 @@ import java.util.Locale;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
-/** The agreed limits, with their values at the founding. Each holds for every member, unless it has been given one of its own. */
+/** The agreed limits, with their values at the founding, which {@link FoundingLimits} lowers to fit the disks. Each holds for every member, unless it has been given one of its own. */
 public enum Limit {
     /** How many topics a member may own. */
     TOPICS(5_000),
@@ -17,7 +17,11 @@ public enum Limit {
     /** How many bytes a second all of a member's apps together may publish in one group. */
     MEMBER_RATE(1024L * Limits.MIB),
     /** The same for one app. */
-    APP_RATE(1024L * Limits.MIB);
+    APP_RATE(1024L * Limits.MIB),
+    /** How much of what a member's apps have published one group may hold. Beyond that they wait until some of it is trimmed. */
+    RETAINED_BYTES(Retention.UNLIMITED),
+    /** How much a member's apps may add to the governance log in a year: see {@link GovernanceShares}. */
+    GOVERNANCE_BYTES(2L * Limits.MIB);
 
     private final long atFounding;
 
@@ -37,9 +41,13 @@ public enum Limit {
         return this == MEMBER_RATE || this == APP_RATE;
     }
 
+    public boolean isSize() {
+        return this == RETAINED_BYTES || this == GOVERNANCE_BYTES;
+    }
+
     public String describe(long value) {
         return this == RETENTION
                 ? Amounts.millis(value)
-                : isRate() ? Amounts.bytes(value) + "/s" : Long.toString(value);
+                : isRate() ? Amounts.bytes(value) + "/s" : isSize() ? Amounts.bytes(value) : Long.toString(value);
     }
 }

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Roster;
 
 /** The limits that the members have agreed on, and what each has laid down for its own apps. */
 public final class Rules {
@@ -14,12 +15,18 @@ public final class Rules {
     private final Map<String, Map<String, Long>> appRates = new HashMap<>();
     private final Map<String, Audience> creators = new HashMap<>();
 
-    Rules() {}
+    private final Roster founding;
+
+    Rules(Roster founding) {
+        this.founding = founding;
+    }
 
     /** @param member empty for the value that holds for those without one of their own */
     public long limit(Limit limit, String member) {
         Long own = limits.getOrDefault(member, Map.of()).get(limit);
-        return own != null ? own : limits.getOrDefault("", Map.of()).getOrDefault(limit, limit.atFounding());
+        return own != null
+                ? own
+                : limits.getOrDefault("", Map.of()).getOrDefault(limit, FoundingLimits.of(limit, founding));
     }
 
     /** In bytes a second. A member can only lower the agreed limit. */

@@ -93,7 +93,7 @@ public final class TopicFounding {
                 case COMMON_TOPICS -> isCommon ? after.commonTopics() : 0;
                 case PARTITIONS -> (after.partitions() + groups - 1) / groups;
                 case RETENTION -> command.retention().millis();
-                case MEMBER_RATE, APP_RATE -> 0;
+                case MEMBER_RATE, APP_RATE, RETAINED_BYTES, GOVERNANCE_BYTES -> 0;
             };
             long allowed = catalog.rules().limit(limit, owner);
             if (wanted > allowed) {

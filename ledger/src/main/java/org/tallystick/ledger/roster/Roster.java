@@ -14,8 +14,15 @@ import org.tallystick.ledger.crypto.Sha256;
  * ways, which a verifier may learn of in either order: charters add groups, and amendments change seats.
  */
 public final class Roster {
+    /** Then no limit follows from the disks. It is for exchanges that have none, as in a simulation. */
+    public static final int NO_DISK_STATED = 0;
+
+    public static final int MIN_DISK_GIB = 8;
+    public static final int MAX_DISK_GIB = 1 << 24;
+
     private final Digest exchange;
     private final String name;
+    private final int diskGib;
     private final Lineage lineage;
     private final List<Group> firstGroups;
     private final List<Charter> charters;
@@ -24,7 +31,14 @@ public final class Roster {
 
     /** A roster of epoch 0. {@link #founding} works out its hash. */
     public Roster(Digest exchange, String name, List<Member> members, List<Group> groups) {
-        this(exchange, name, new Lineage(members, List.of()), groups, List.of());
+        this(exchange, name, NO_DISK_STATED, members, groups);
+    }
+
+    private Roster(Digest exchange, String name, int diskGib, List<Member> members, List<Group> groups) {
+        this(exchange, name, diskGib, new Lineage(members, List.of()), groups, List.of());
+        require(
+                diskGib == NO_DISK_STATED || (diskGib >= MIN_DISK_GIB && diskGib <= MAX_DISK_GIB),
+                "a node's disk must be from 8 GiB to 16,384 TiB");
         Names.require(name);
         require(!groups.isEmpty(), "a roster needs a group");
         require(
@@ -36,9 +50,16 @@ public final class Roster {
                 "a key appears twice in the roster");
     }
 
-    private Roster(Digest exchange, String name, Lineage lineage, List<Group> firstGroups, List<Charter> charters) {
+    private Roster(
+            Digest exchange,
+            String name,
+            int diskGib,
+            Lineage lineage,
+            List<Group> firstGroups,
+            List<Charter> charters) {
         this.exchange = exchange;
         this.name = name;
+        this.diskGib = diskGib;
         this.lineage = lineage;
         this.firstGroups = List.copyOf(firstGroups);
         this.charters = List.copyOf(charters);
@@ -50,13 +71,20 @@ public final class Roster {
                         .toList();
     }
 
-    /** The roster of epoch 0. Addresses are left out of its hash, so that a node can move. */
     public static Roster founding(String name, List<Member> members, List<Group> groups) {
+        return founding(name, NO_DISK_STATED, members, groups);
+    }
+
+    /** The roster of epoch 0. Addresses are left out of its hash, so that a node can move. */
+    public static Roster founding(String name, int diskGib, List<Member> members, List<Group> groups) {
         Digest exchange = Sha256.hash(Sha256.Domain.ROSTER, out -> {
             out.string(name).list(members).u32(groups.size());
             groups.forEach(group -> group.nodes().forEach(node -> out.put(node.keys())));
+            if (diskGib != NO_DISK_STATED) {
+                out.u32(diskGib);
+            }
         });
-        return new Roster(exchange, name, members, groups);
+        return new Roster(exchange, name, diskGib, members, groups);
     }
 
     /** @throws MalformedException unless the charter is for the next group, and all members of some epoch have signed it */
@@ -74,6 +102,7 @@ public final class Roster {
         return new Roster(
                 exchange,
                 name,
+                diskGib,
                 lineage,
                 grown,
                 Stream.concat(charters.stream(), Stream.of(charter)).toList());
@@ -86,7 +115,7 @@ public final class Roster {
      */
     public Roster with(Amendment amendment) {
         lineage.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
-        return new Roster(exchange, name, lineage.with(amendment), firstGroups, charters);
+        return new Roster(exchange, name, diskGib, lineage.with(amendment), firstGroups, charters);
     }
 
     /** @throws MalformedException if the change would not be allowed in view of all the groups */
@@ -100,7 +129,8 @@ public final class Roster {
                 other.epoch() > epoch() && other.lineage.amendments().stream().allMatch(next -> next.proof() != null);
         Roster larger = other.groups.size() > groups.size() ? other : this;
         return isLater || larger.groups.size() > groups.size()
-                ? new Roster(exchange, name, isLater ? other.lineage : lineage, larger.firstGroups, larger.charters)
+                ? new Roster(
+                        exchange, name, diskGib, isLater ? other.lineage : lineage, larger.firstGroups, larger.charters)
                 : this;
     }
 
@@ -108,7 +138,7 @@ public final class Roster {
     public Roster asFounded() {
         return charters.isEmpty() && epoch() == 0
                 ? this
-                : new Roster(exchange, name, lineage.founders(), firstGroups.subList(0, foundingGroups()));
+                : new Roster(exchange, name, diskGib, lineage.founders(), firstGroups.subList(0, foundingGroups()));
     }
 
     /** The hash of the founding roster, which every signature names. */
@@ -118,6 +148,11 @@ public final class Roster {
 
     public String name() {
         return name;
+    }
+
+    /** The disk that the founders have agreed each node shall have at least. The founding limits follow from it. */
+    public int diskGib() {
+        return diskGib;
     }
 
     /** How many changes it has had. */

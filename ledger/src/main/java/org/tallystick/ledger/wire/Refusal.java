@@ -18,5 +18,7 @@ public enum Refusal {
     /** The credential is revoked, or the app may not publish to the topic. The governance log proves which. */
     FORBIDDEN,
     /** The app, or its member's apps together, have used up their agreed rate. Send it again shortly. */
-    THROTTLED
+    THROTTLED,
+    /** The member's apps have filled their share of the disks. There is room again once some of their records are trimmed. */
+    OVER_DISK_SHARE
 }

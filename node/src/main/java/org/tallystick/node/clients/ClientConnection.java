@@ -1,7 +1,9 @@
 package org.tallystick.node.clients;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
@@ -19,20 +21,51 @@ import org.tallystick.transport.TransportException.Reason;
 
 /** Joins one app's connection to its session. Runs on the connection's loop. */
 final class ClientConnection implements ConnectionHandler {
+    /** A client believes no node's word, so a revoked app gets this long to read its revocation in the governance log. */
+    private static final long REVOKED_STAY_MICROS = 10_000_000;
+
     private final ClientPort port;
     private final Connection connection;
     private final AppId app;
     private final Session session;
     private final Consumer<ToNode> requests;
+    /** The share that it counts against, if any. */
+    private ConnectionShares.@Nullable Kind counted;
+
+    private @Nullable Future<?> closing;
 
     ClientConnection(ClientPort port, Connection connection, Shard shard) {
         this.port = port;
         this.connection = connection;
         app = ((Peer.App) connection.peer()).credential().app();
-        port.guests.onOpened(app);
-        var link = new Link(port, connection, app);
+        var link = new Link(port, connection, app, () -> count(true));
         session = shard.open(app, link);
         requests = port.wiring.fromClient(app, this::serve, link.network);
+        count(session.isRevoked());
+    }
+
+    /** Handshakes that end together may all have passed the port's check, so it is only here that a share is taken. */
+    private void count(boolean isRevoked) {
+        release();
+        ConnectionShares.Kind kind = ConnectionShares.Kind.of(app, isRevoked);
+        if (!port.shares.tryTake(app, kind)) {
+            connection.loop().execute(connection::close);
+            return;
+        }
+        counted = kind;
+        if (isRevoked) {
+            closing = connection.loop().schedule(connection::close, REVOKED_STAY_MICROS);
+        }
+    }
+
+    private void release() {
+        if (counted != null) {
+            port.shares.release(app, counted);
+            counted = null;
+        }
+        if (closing != null) {
+            closing.cancel(false);
+        }
     }
 
     @Override
@@ -49,7 +82,7 @@ final class ClientConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection closed, TransportException cause) {
         session.onClosed();
-        port.guests.onClosed(app);
+        release();
         port.dropped.record("Dropped app " + app.name(), cause);
     }
 
@@ -67,8 +100,10 @@ final class ClientConnection implements ConnectionHandler {
         private final AppId app;
         private final Consumer<ToClient> network;
         private final Consumer<ToClient> wired;
+        private final Runnable whenRevoked;
 
-        Link(ClientPort port, Connection connection, AppId app) {
+        Link(ClientPort port, Connection connection, AppId app, Runnable whenRevoked) {
+            this.whenRevoked = whenRevoked;
             this.port = port;
             this.connection = connection;
             this.app = app;
@@ -98,6 +133,11 @@ final class ClientConnection implements ConnectionHandler {
         @Override
         public void setPaused(boolean pauses) {
             connection.setReading(!pauses);
+        }
+
+        @Override
+        public void onRevoked() {
+            whenRevoked.run();
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.Wiring;
 import org.tallystick.node.work.Refusals;
@@ -32,11 +33,11 @@ public final class ClientPort implements Acceptor {
             new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
 
     final Wiring wiring;
-    final Guests guests;
+    final ConnectionShares shares;
     final Refusals dropped;
     final LongAdder bytesSent;
     final LongAdder bytesReceived;
-    private final int maxClients;
+    private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
     private final Refusals refusals;
@@ -44,8 +45,8 @@ public final class ClientPort implements Acceptor {
     /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
     public ClientPort(
             Seat seat, int maxClients, Transport transport, Serving serving, Wiring wiring, Statistics statistics) {
-        this.maxClients = maxClients;
-        this.guests = new Guests(seat, maxClients);
+        this.maxConnections = maxClients + ConnectionShares.reserved(seat.size());
+        this.shares = new ConnectionShares(seat, maxClients, statistics);
         this.transport = transport;
         this.serving = serving;
         this.wiring = wiring;
@@ -63,7 +64,7 @@ public final class ClientPort implements Acceptor {
 
     /** @param handshakes threads that serve nobody, so that a crowd of newcomers does not hold up those who are here */
     public Listener listen(Transport handshakes, InetSocketAddress address, Identity self) throws IOException {
-        return handshakes.listen(address, self, LIMITS, maxClients, this);
+        return handshakes.listen(address, self, LIMITS, maxConnections, this);
     }
 
     @Override
@@ -76,7 +77,11 @@ public final class ClientPort implements Acceptor {
         if (!(peer instanceof Peer.App app)) {
             throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
         }
-        guests.requireRoomFor(app.credential().app());
+        AppId id = app.credential().app();
+        String objection = shares.objectionTo(id, ConnectionShares.Kind.of(id, serving.isRevoked(id)));
+        if (objection != null) {
+            throw new TransportException(Reason.OVERLOADED, objection);
+        }
     }
 
     @Override

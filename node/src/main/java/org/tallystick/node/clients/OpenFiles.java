@@ -25,7 +25,10 @@ public final class OpenFiles {
 
     /** How many files a node may need before it has any client. */
     public static long besidesClients(int members) {
-        return RESERVED + 2L * InboundPeers.maxConnections(members) + 2L * Listener.SPARE_SOCKETS;
+        return RESERVED
+                + ConnectionShares.reserved(members)
+                + 2L * InboundPeers.maxConnections(members)
+                + 2L * Listener.SPARE_SOCKETS;
     }
 
     /** How many clients this process has room for, {@code wanted} at most. */

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.node.work.Inbox;
@@ -20,6 +21,7 @@ import org.tallystick.serving.ServingHost;
 /** What serving asks of the node: a bounded way to the replica's thread, and threads that may wait for the disk. */
 public final class ServingSupport implements ServingHost {
     private static final long MAX_WAITING_BYTES = 32L * Limits.MIB;
+    private static final long COURIER_RESERVE_BYTES = 8L * Limits.MIB;
 
     private final Inbox slices;
     private final Inbox queries;
@@ -45,7 +47,8 @@ public final class ServingSupport implements ServingHost {
 
     @Override
     public boolean submit(Authentic slice) {
-        if (waitingBytes.get() > MAX_WAITING_BYTES) {
+        boolean isReserved = Courier.carriesGovernance(slice.submission().header());
+        if (waitingBytes.get() > MAX_WAITING_BYTES + (isReserved ? COURIER_RESERVE_BYTES : 0)) {
             return false;
         }
         int bytes = slice.submission().sizeBytes();

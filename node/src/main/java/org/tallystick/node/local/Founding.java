@@ -62,20 +62,27 @@ public final class Founding {
     }
 
     public static ExchangeFolder onLoopback(Path folder, int members, int groups) {
+        return onLoopback(folder, members, groups, MemberFile.USUAL_DISK_GIB);
+    }
+
+    /** @param diskGib the disk that each node is said to have */
+    public static ExchangeFolder onLoopback(Path folder, int members, int groups, int diskGib) {
         return onLoopback(
                 folder,
                 IntStream.range(0, members).mapToObj(Founding::usualName).toList(),
-                groups);
+                groups,
+                diskGib);
     }
 
     public static ExchangeFolder onLoopback(Path folder, List<String> memberNames) {
-        return onLoopback(folder, memberNames, 1);
+        return onLoopback(folder, memberNames, 1, MemberFile.USUAL_DISK_GIB);
     }
 
-    private static ExchangeFolder onLoopback(Path folder, List<String> memberNames, int groups) {
+    private static ExchangeFolder onLoopback(Path folder, List<String> memberNames, int groups, int diskGib) {
         return found(
                 folder,
                 "tidewater",
+                diskGib,
                 memberNames.stream()
                         .map(name -> new Site(name, freePorts(groups)))
                         .toList());
@@ -92,15 +99,15 @@ public final class Founding {
     }
 
     /** @throws ConfigException if the folder already holds an exchange, or cannot be written */
-    public static ExchangeFolder found(Path folder, String name, List<Site> sites) {
+    public static ExchangeFolder found(Path folder, String name, int diskGib, List<Site> sites) {
         if (ExchangeFolder.exists(folder)) {
             throw new ConfigException(folder + " already holds an exchange. Choose another folder.");
         }
         var random = new SecureRandom();
         List<Founder> founders =
                 sites.stream().map(site -> Founder.at(site, random)).toList();
-        Roster roster =
-                MemberFile.assemble(name, founders.stream().map(Founder::file).toList());
+        Roster roster = MemberFile.assemble(
+                name, diskGib, founders.stream().map(Founder::file).toList());
         var exchange = new ExchangeFolder(folder, roster);
         var signatures = new ArrayList<RosterSignature>();
         for (int member = 0; member < founders.size(); member++) {

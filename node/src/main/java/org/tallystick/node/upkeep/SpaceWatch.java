@@ -51,13 +51,17 @@ public final class SpaceWatch {
 
     private void report(DiskSpace found) {
         String disk = "The disk of " + folder + " has " + freeBytes / Limits.MIB + " MiB free. ";
-        String advice = " Nothing is lost, and it goes on by itself when there is room: free or add space, or wait for"
-                + " retention. Do not delete files from the data folder.";
+        String advice = " Nothing is lost, and it goes on by itself when there is room: free or add space, wait for"
+                + " retention, or have the members delete a topic or shorten its retention. Do not delete files from the data folder.";
         switch (found) {
             case ENOUGH -> LOG.info("{}This node takes publishes again.", disk);
-            case LOW -> LOG.warn("{}This node refuses publishes, but still votes and serves readers.{}", disk, advice);
+            case LOW ->
+                LOG.warn("{}This node refuses publishes, but still governs, trims and serves readers.{}", disk, advice);
             case EXHAUSTED ->
-                LOG.warn("{}This node stores no more batches, so it is falling behind the others.{}", disk, advice);
+                LOG.warn(
+                        "{}This node stores no more batches of records, so it is falling behind the others.{}",
+                        disk,
+                        advice);
         }
     }
 }

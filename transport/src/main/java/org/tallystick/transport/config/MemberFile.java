@@ -17,6 +17,9 @@ import org.tallystick.ledger.roster.Roster;
  * @param nodes one for each group, in order
  */
 public record MemberFile(Member member, List<NodeEntry> nodes) {
+    /** For founders who state none. */
+    public static final int USUAL_DISK_GIB = 1024;
+
     public MemberFile {
         nodes = List.copyOf(nodes);
         MalformedException.require(!nodes.isEmpty(), "a member needs a node");
@@ -36,8 +39,12 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
         JsonFile.write(file, json);
     }
 
-    /** Anyone may do this, and need not be trusted: the result counts for nothing until each member has signed it. */
     public static Roster assemble(String name, List<MemberFile> files) {
+        return assemble(name, USUAL_DISK_GIB, files);
+    }
+
+    /** Anyone may do this, and need not be trusted: the result counts for nothing until each member has signed it. */
+    public static Roster assemble(String name, int diskGib, List<MemberFile> files) {
         if (files.size() < Group.MIN_SIZE || files.size() > Group.MAX_SIZE) {
             throw new ConfigException("An exchange needs 4 to 31 members, and " + files.size() + " were given.");
         }
@@ -53,7 +60,8 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
                 .mapToObj(group -> new Group(
                         files.stream().map(file -> file.nodes.get(group)).toList()))
                 .toList();
-        return Roster.founding(name, files.stream().map(MemberFile::member).toList(), groups);
+        return Roster.founding(
+                name, diskGib, files.stream().map(MemberFile::member).toList(), groups);
     }
 
     /**

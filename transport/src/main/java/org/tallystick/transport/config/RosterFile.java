@@ -94,6 +94,9 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
                 .put("name", roster.name())
                 .put("exchange", roster.exchange().toString())
                 .put("epoch", chain.size());
+        if (roster.diskGib() != Roster.NO_DISK_STATED) {
+            json.put("diskGib", roster.diskGib());
+        }
         ArrayNode members = json.putArray("members");
         roster.members().forEach(member -> members.add(toJson(member)));
         ArrayNode groups = json.putArray("groups");
@@ -145,6 +148,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
 
         Roster roster = Roster.founding(
                 in.text("name"),
+                in.integer("diskGib", Roster.MIN_DISK_GIB, Roster.MAX_DISK_GIB, Roster.NO_DISK_STATED),
                 in.sections("members", RosterFile::parseMember),
                 in.sections("groups", group -> new Group(group.sections("nodes", PublicFiles::parseNode))));
         if (!roster.exchange().equals(exchange)) {

@@ -18,6 +18,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -53,8 +54,8 @@ final class TallystickClients implements Clients {
     @Override
     public void createTopics() throws IOException, InterruptedException {
         // One member owns as many as its limits allow, and then the next.
-        long maxPartitions =
-                Limit.PARTITIONS.atFounding() * exchange.roster().groups().size();
+        long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
+                * exchange.roster().groups().size();
         var share = new ArrayList<TopicSpec>();
         int member = 0;
         long sharePartitions = 0;

@@ -23,15 +23,19 @@ public final class TallystickTarget implements Target {
     /** And this much higher in each further group. */
     private static final int PORTS_PER_GROUP = 200;
 
+    /** The node of docs/sizing.md. Every limit is then in force as it would be for our users, whatever machine runs the workload. */
+    private static final int DISK_GIB = 32 * 1024;
+
     @Override
     public void prepare(Path folder, Workload workload, int groups, List<String> hosts) {
         if (hosts.isEmpty()) {
-            Founding.onLoopback(folder, Workload.MEMBERS, groups);
+            Founding.onLoopback(folder, Workload.MEMBERS, groups, DISK_GIB);
             return;
         }
         Founding.found(
                 folder,
                 "tidewater",
+                DISK_GIB,
                 Workload.ALL_MEMBERS.stream()
                         .map(member -> new Founding.Site(
                                 Founding.usualName(member),

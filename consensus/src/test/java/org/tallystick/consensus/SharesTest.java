@@ -1,0 +1,207 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
+
+/** No member's apps, even with a lying home and leader, can take more than their share of the governance log or the disks (P9). */
+class SharesTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int GOVERNANCE = Catalog.GOVERNANCE_PARTITION;
+    private static final int LIAR = 1;
+    private static final int BANK = 4;
+    private static final List<byte[]> MEBIBYTE = List.of(new byte[Limits.MIB]);
+    private static final List<byte[]> TINY = List.of(new byte[1]);
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host witness = group.hosts.get(2);
+    private final MemoryGroup.Host bank = group.hosts.get(BANK);
+
+    @Test
+    void aStolenAppOrCourierCannotUseUpItsMembersShareOfTheGovernanceLog() {
+        List<byte[]> padding = Collections.nCopies(1_000, new byte[0]);
+        for (String stolen : List.of("widget", Courier.NAME)) {
+            MemoryGroup.App thief = group.newApp(BANK, stolen);
+            for (int slice = 0; slice < 20; slice++) {
+                bank.submit(List.of(thief.slice(GOVERNANCE, 1_000L * slice, padding)));
+            }
+            group.runFor(3 * SECOND);
+            assertThat(bank.refusals).contains(Refusal.OVER_QUOTA);
+            bank.refusals.clear();
+        }
+
+        publish(group.newApp(BANK, "payments"), GOVERNANCE, 0, padding);
+        publish(group.newApp(BANK, Courier.NAME), GOVERNANCE, 0, padding);
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLyingLeaderOfTheGovernanceLogCannotExceedAShare() {
+        MemoryGroup.App padder = group.newApp(0, "padder");
+        List<byte[]> padding = Collections.nCopies(1_000, new byte[100]);
+        ChainHead tip = ChainHead.genesis(group.roster.exchange(), GOVERNANCE);
+
+        for (int slice = 0; slice < 10; slice++) {
+            tip = propose(0, tip, 0, padder.slice(GOVERNANCE, 1_000L * slice, padding));
+        }
+        group.runFor(SECOND);
+
+        assertThat(witness.height(GOVERNANCE))
+                .as("slices of 168 kB in a quarter of 2 MiB")
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aVoteFindsMemoryWhenOtherTrafficHasTakenAllThatItMay() {
+        group.createPartitions(MEMBERS);
+        // These slices are each their publisher's next, and stay where they are because no other node hears of them.
+        bank.sends = _ -> false;
+        IntStream.range(0, 45)
+                .forEach(app -> bank.submit(List.of(group.newApp(BANK, "app").slice(LIAR, 0, MEBIBYTE))));
+        group.runFor(1_000);
+        assertThat(bank.refusals).contains(Refusal.BUSY);
+        bank.refusals.clear();
+
+        bank.submit(List.of(group.newApp(BANK, Courier.NAME).slice(GOVERNANCE, 0, TINY)));
+        group.runFor(1_000);
+
+        assertThat(bank.refusals).isEmpty();
+    }
+
+    @Test
+    void aMemberThatHasFilledItsShareOfTheDisksWaitsAloneUntilItsRecordsAreTrimmed() {
+        group.createPartitions(MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", 3L * Limits.MIB));
+        MemoryGroup.App flood = group.newApp(BANK, "flood");
+        IntStream.rangeClosed(1, 3).forEach(partition -> publish(flood, partition, 0, MEBIBYTE));
+
+        bank.submit(List.of(flood.slice(5, 0, TINY)));
+        publish(group.newApp(BANK + 1, "payments"), 1, 0, MEBIBYTE);
+        assertThat(bank.refusals).containsExactly(Refusal.OVER_DISK_SHARE);
+        assertThat(witness.replica.sharesInUse().get(BANK).disk().usedBytes()).isGreaterThan(3L * Limits.MIB);
+
+        group.enact(new SetRetention("topic", Retention.SHORTEST));
+        group.runUntil(() -> bank.replica.sharesInUse().get(BANK).disk().usedBytes() == 0);
+        publish(flood, 5, 0, TINY);
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLyingHomeGetsNoHonestLeaderToExceedItsShareOrToBeBlamed() {
+        group.createPartitions(MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", 3L * Limits.MIB));
+        MemoryGroup.App flood = group.newApp(LIAR, "flood");
+
+        for (int sequence = 0; sequence < 20; sequence++) {
+            var relay = new Relay(List.of(flood.slice(3, sequence, MEBIBYTE)));
+            group.hosts.get(LIAR).deliver(3, relay);
+        }
+        group.runFor(SECOND);
+        group.hosts.get(LIAR).broadcast(new Relay(List.of(flood.slice(5, 0, MEBIBYTE))));
+        group.runFor(10 * SECOND);
+
+        assertThat(witness.height(3)).isBetween(3L, 12L);
+        assertThat(witness.height(5)).isZero();
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLyingLeaderCannotTakeMuchMoreThanItsShareOfTheDisks() {
+        group.createPartitions(200 * MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", Limits.MIB));
+
+        floodAsLeader(200);
+
+        assertThat(witness.heldBytes).isBetween(100L * Limits.MIB, 135L * Limits.MIB);
+        publish(group.newApp(BANK, "payments"), 2, 0, MEBIBYTE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOW", "EXHAUSTED"})
+    void aLyingLeaderCannotUseTheReserveOfFullDisks(DiskSpace space) {
+        group.createPartitions(10 * MEMBERS);
+        group.hosts.forEach(host -> host.replica.setDiskSpace(space));
+
+        floodAsLeader(10);
+
+        assertThat(witness.heldBytes).isLessThan(Limits.MIB);
+        publish(group.newApp(BANK, Courier.NAME), GOVERNANCE, 0, TINY);
+    }
+
+    @Test
+    void onFullDisksALeaderThatStallsGovernanceIsReplaced() {
+        group.hosts.forEach(host -> host.replica.setDiskSpace(DiskSpace.EXHAUSTED));
+        group.hosts.getFirst().sends = message -> !(message instanceof Proposal);
+
+        publish(group.newApp(BANK, Courier.NAME), GOVERNANCE, 0, TINY);
+
+        assertThat(witness.replica.status().leaderChanges()).isPositive();
+    }
+
+    @Test
+    void aNodeWithNoRoomForRecordsStillFetchesTheGovernanceThatItMissed() {
+        group.createPartitions(MEMBERS);
+        MemoryGroup.Host full = group.hosts.get(6);
+        full.replica.setDiskSpace(DiskSpace.EXHAUSTED);
+        publish(group.newApp(BANK, "payments"), 1, 0, MEBIBYTE);
+        MemoryGroup.Host leader = group.hosts.getFirst();
+        leader.sends = message -> {
+            if (message instanceof Proposal) {
+                IntStream.range(1, 6).forEach(to -> leader.deliver(to, message));
+            }
+            return !(message instanceof Proposal);
+        };
+
+        publish(group.newApp(BANK, Courier.NAME), GOVERNANCE, 0, TINY);
+        group.runUntil(() -> full.height(GOVERNANCE) == 2);
+
+        assertThat(full.heldBytes).isLessThan(Limits.MIB);
+    }
+
+    private void floodAsLeader(int partitions) {
+        MemoryGroup.App flood = group.newApp(LIAR, "flood");
+        for (int partition = LIAR; partition < partitions * MEMBERS; partition += MEMBERS) {
+            propose(
+                    LIAR,
+                    ChainHead.genesis(group.roster.exchange(), partition),
+                    witness.height(GOVERNANCE),
+                    flood.slice(partition, 0, MEBIBYTE));
+        }
+    }
+
+    /** Proposes a batch that the leader's own replica would not have, and returns its head. */
+    private ChainHead propose(int leader, ChainHead parent, long governanceHeight, Submission slice) {
+        Batch batch = Batch.after(parent, 0, 0, group.wallMillis(), governanceHeight, List.of(slice.slice()));
+        group.hosts
+                .get(leader)
+                .broadcast(new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.admission())))));
+        group.runFor(20_000);
+        return batch.head();
+    }
+
+    private void publish(MemoryGroup.App app, int partition, long sequence, List<byte[]> records) {
+        long before = witness.height(partition);
+        group.hosts.get(app.id().member()).submit(List.of(app.slice(partition, sequence, records)));
+        group.runUntil(() -> witness.height(partition) > before);
+        group.runFor(10_000);
+    }
+}
