@@ -82,7 +82,11 @@ public final class TallyClient implements AutoCloseable {
 
     public Publisher newPublisher(PublisherOptions options) {
         requireOpen();
-        return new Publisher(this, driver, new PublisherId(identity.credential().app(), options.instance()), options);
+        return new Publisher(
+                this,
+                driver,
+                new PublisherId(identity.credential().app(), options.instance(), options.expiresAtMillis()),
+                options);
     }
 
     /** A subscriber to {@link Subscriber#poll}. */
@@ -138,7 +142,7 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
     }
 
-    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, int instance) {
+    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
         return call(() -> driver.engine.queries().lastOf(partition, instance));
     }
 
