@@ -41,7 +41,11 @@ final class TestApp {
     }
 
     TestApp(ExchangeFolder exchange, int issuer) {
-        profile = exchange.issue(issuer, "test");
+        this(exchange, issuer, "test");
+    }
+
+    TestApp(ExchangeFolder exchange, int issuer, String name) {
+        profile = exchange.issue(issuer, name);
         identity = profile.identity();
         roster = profile.roster();
         verifier = new Verifier(roster, new SignatureCache(1024));

@@ -83,7 +83,7 @@ interface Greeting {
                 news.tell(connection);
             }
             acceptor.check(peer, lane);
-            listener.admit(connection);
+            listener.admit(connection, peer);
             connection.moveTo(acceptor.loopFor(peer, lane, connection.loop()), () -> {
                 int epoch = news.roster().epoch();
                 if (connection.tellNews()) {

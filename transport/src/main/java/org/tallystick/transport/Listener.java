@@ -2,15 +2,19 @@ package org.tallystick.transport;
 
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
  * A listening port. It holds a bounded number of sockets, so the process never runs out of files. Anyone can open a
  * socket, so those that have not proved who they are make way for newer ones: the oldest of the origin with the most.
+ * The origins of other nodes go last, or a flood from very many addresses would push out every handshake before it had ended.
  */
 public final class Listener implements AutoCloseable {
     /** Sockets beyond the limit, kept just long enough to tell their owners why they are refused. */
@@ -19,6 +23,9 @@ public final class Listener implements AutoCloseable {
     private final int maxConnections;
     private final Strangers<Connection> greeting = new Strangers<>();
     private final Set<Connection> open = new HashSet<>();
+    /** By a node's address in the roster, and by the node itself for where it last called from. */
+    private final Map<Object, Origin> expected = new HashMap<>();
+
     private @Nullable Channel channel;
 
     Listener(int maxConnections) {
@@ -27,6 +34,19 @@ public final class Listener implements AutoCloseable {
 
     public synchronized int port() {
         return ((InetSocketAddress) Objects.requireNonNull(channel).localAddress()).getPort();
+    }
+
+    /** A node that listens at this address is likely to call from there too. */
+    public void expectCallsFrom(Address address, Loop loop) {
+        loop.execute(() -> Resolver.resolve(address, loop, resolved -> {
+            if (!resolved.isUnresolved()) {
+                expect(address, Origin.of(resolved));
+            }
+        }));
+    }
+
+    private synchronized void expect(Object node, Origin origin) {
+        expected.put(node, origin);
     }
 
     /** Stops listening, and closes the connections. */
@@ -50,10 +70,11 @@ public final class Listener implements AutoCloseable {
                     .execute(() -> oldest.fail(
                             new TransportException(Reason.OVERLOADED, "too many handshakes are under way")));
         }
-        greeting.add(connection.origin(), connection);
+        Origin origin = connection.origin();
+        greeting.add(origin, expected.containsValue(origin), connection);
     }
 
-    synchronized void admit(Connection connection) throws TransportException {
+    synchronized void admit(Connection connection, Peer peer) throws TransportException {
         if (open.size() >= maxConnections || !greeting.remove(connection)) {
             throw new TransportException(
                     Reason.OVERLOADED,
@@ -61,6 +82,9 @@ public final class Listener implements AutoCloseable {
                             + " connections. Use another member's node.");
         }
         open.add(connection);
+        if (peer instanceof Peer.Node) {
+            expect(peer, connection.origin());
+        }
     }
 
     synchronized void leave(Connection connection) {

@@ -9,12 +9,17 @@ import java.util.TreeSet;
 
 /** The sockets of one port that have not yet proved who they are, by origin. Not thread-safe. */
 final class Strangers<S> {
+    /** So many sockets of an origin where a node is expected outlast all others. It is enough for that node's lanes. */
+    private static final int SPARED_SOCKETS = 8;
+
     private final class Crowd {
         final Origin origin;
+        final int spared;
         final long number = crowdsMade++;
         final Set<S> oldestFirst = new LinkedHashSet<>();
 
-        Crowd(Origin origin) {
+        Crowd(Origin origin, boolean isExpected) {
+            this.spared = isExpected ? SPARED_SOCKETS : 0;
             this.origin = origin;
         }
     }
@@ -22,7 +27,7 @@ final class Strangers<S> {
     private final Map<Origin, Crowd> byOrigin = new HashMap<>();
     private final Map<S, Crowd> bySocket = new HashMap<>();
     private final TreeSet<Crowd> largestFirst =
-            new TreeSet<>(Comparator.<Crowd>comparingInt(crowd -> -crowd.oldestFirst.size())
+            new TreeSet<>(Comparator.<Crowd>comparingInt(crowd -> crowd.spared - crowd.oldestFirst.size())
                     .thenComparingLong(crowd -> crowd.number));
     private long crowdsMade;
 
@@ -30,8 +35,8 @@ final class Strangers<S> {
         return bySocket.keySet();
     }
 
-    void add(Origin origin, S socket) {
-        Crowd crowd = byOrigin.computeIfAbsent(origin, Crowd::new);
+    void add(Origin origin, boolean isExpected, S socket) {
+        Crowd crowd = byOrigin.computeIfAbsent(origin, any -> new Crowd(origin, isExpected));
         largestFirst.remove(crowd);
         crowd.oldestFirst.add(socket);
         largestFirst.add(crowd);
@@ -54,7 +59,7 @@ final class Strangers<S> {
         return true;
     }
 
-    /** Removes and returns the oldest socket of the origin that has the most. */
+    /** Removes and returns the oldest socket of the origin that has the most, not counting those that are spared. */
     S evict() {
         S oldest = largestFirst.first().oldestFirst.iterator().next();
         remove(oldest);

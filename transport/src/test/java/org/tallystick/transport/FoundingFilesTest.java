@@ -63,7 +63,7 @@ class FoundingFilesTest {
     }
 
     @Test
-    void theStatedDiskIsPartOfTheFingerprint() throws IOException {
+    void theStatedDiskIsPartOfTheFingerprint(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("stated.json");
         RosterFile.write(file, MemberFile.assemble("tidewater", 500, members));
         assertThat(RosterFile.read(file).diskGib()).isEqualTo(500);

@@ -18,6 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TestExchange.End;
 import org.tallystick.transport.TestExchange.Server;
 import org.tallystick.transport.TransportException.Reason;
@@ -87,6 +90,29 @@ class HandshakeFloodTest {
         Socket slowButHonest = call(server, "127.0.0.1");
         for (int i = 0; i < 2 * Listener.SPARE_SOCKETS; i++) {
             call(server, "127.0.0.2");
+        }
+        for (int i = 0; i < Listener.SPARE_SOCKETS; i++) {
+            assertThat(next(server.refused).reason()).isEqualTo(Reason.OVERLOADED);
+        }
+
+        slowButHonest.setSoTimeout(100);
+        assertThatThrownBy(slowButHonest.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFloodFromManyAddressesDoesNotPushOutANodeThatIsListedOrHasCalledBefore(boolean isListed) throws Exception {
+        var server = new Server(transport, exchange.node(0), LIMITS, 1);
+        if (isListed) {
+            server.listener.expectCallsFrom(new Address("127.0.0.1", 1), loop);
+            loop.execute(() -> events.add("resolved"));
+            next(events);
+        } else {
+            connect(server).connection();
+        }
+        Socket slowButHonest = call(server, "127.0.0.1");
+        for (int i = 0; i < 2 * Listener.SPARE_SOCKETS; i++) {
+            call(server, "127.1." + i + ".1");
         }
         for (int i = 0; i < Listener.SPARE_SOCKETS; i++) {
             assertThat(next(server.refused).reason()).isEqualTo(Reason.OVERLOADED);

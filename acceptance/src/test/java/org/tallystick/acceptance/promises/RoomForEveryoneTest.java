@@ -125,12 +125,15 @@ class RoomForEveryoneTest {
                     new SetLimit(Limit.GOVERNANCE_BYTES, bank, 4 * Limits.KIB));
             Publisher flood = flooder.newPublisher(IMPATIENT);
             Wait.on(flood.send(OutgoingMessage.of("releases", new byte[Limits.MIB])));
-            Wait.on(flooder.createTopic("first", 1));
-            Wait.on(flooder.createTopic("second", 1));
+            for (int topics = 0; succeeds(flooder.createTopic("topic-" + topics, 1)); topics++) {
+                assertThat(topics)
+                        .as("commands of over 200 bytes in a quarter of 4 KiB")
+                        .isLessThan(5);
+            }
             exchange.nodes().forEach(node -> node.stop());
             exchange.startAll();
 
-            ClientException overLog = Wait.onFailure(flooder.createTopic("third", 1));
+            ClientException overLog = Wait.onFailure(flooder.createTopic("one-more", 1));
             assertThat(overLog.failure()).isEqualTo(Failure.OVER_QUOTA);
             assertThat(overLog).hasMessageContainingAll("has room for this by 20", "governance-bytes");
             assertThat(Wait.onFailure(flood.send(OutgoingMessage.ofText("releases", "more"))))
@@ -145,7 +148,7 @@ class RoomForEveryoneTest {
                     files,
                     new SetLimit(Limit.RETAINED_BYTES, bank, 2L * Limits.MIB),
                     new SetLimit(Limit.GOVERNANCE_BYTES, bank, Limits.MIB));
-            Wait.on(flooder.createTopic("third", 1));
+            Wait.on(flooder.createTopic("one-more", 1));
             Wait.on(flooder.newPublisher(PublisherOptions.DEFAULT).send(OutgoingMessage.ofText("releases", "more")));
         }
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 
@@ -43,8 +44,11 @@ public final class RetainedBytes implements Encodable {
         return new RetainedBytes(Arrays.copyOf(sums, length));
     }
 
+    /** The governance log has shares of its own. It is never trimmed, so here it would count for good. */
     public static long costOf(Slice slice) {
-        return slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
+        return slice.header().partition() == Catalog.GOVERNANCE_PARTITION
+                ? 0
+                : slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
     }
 
     void add(Batch batch) {

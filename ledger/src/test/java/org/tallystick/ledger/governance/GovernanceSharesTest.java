@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -105,7 +106,7 @@ class GovernanceSharesTest {
         for (int i = 0; i < 20; i++) {
             total += pad("next-" + i);
             propose(new Revoke(
-                    BANKS_NAME, "next-" + i, keys.get("next-" + i).publicKeys().signing()));
+                    BANKS_NAME, "next-" + i, keysOf("next-" + i).publicKeys().signing()));
         }
         assertThat(total).isBetween(SHARE * 9 / 10, SHARE);
     }
@@ -116,30 +117,24 @@ class GovernanceSharesTest {
         long before = heapInUse();
         int[] apps = {0};
         IntFunction<Change> revocation = any -> new Revoke(BANKS_NAME, Integer.toString(apps[0]++, 36), null);
+        Supplier<byte[]> proposals = () -> proposal(IntStream.range(0, Motion.MAX_CHANGES)
+                        .mapToObj(revocation)
+                        .toList())
+                .encode();
         for (int credential = 0; credential < 12; credential++) {
             String app = credential < 4 ? Courier.NAME : "app-" + credential;
             keys.remove(app);
-            while (tryLog(
-                            BANK,
-                            app,
-                            Stream.generate(() -> proposal(IntStream.range(0, Motion.MAX_CHANGES)
-                                                    .mapToObj(revocation)
-                                                    .toList())
-                                            .encode())
-                                    .limit(4)
-                                    .toList())
-                    > 0) {}
-            keys.remove(Courier.NAME);
-            tryLog(
-                    BANK,
-                    Courier.NAME,
-                    List.of(proposal(List.of(new Revoke(BANKS_NAME, "app-" + credential, null)))
-                            .encode()));
+            for (int perSlice : List.of(20, 1)) {
+                while (tryLog(
+                                BANK,
+                                app,
+                                Stream.generate(proposals).limit(perSlice).toList())
+                        > 0) {}
+            }
+            propose(new Revoke(BANKS_NAME, app, keysOf(app).publicKeys().signing()));
         }
 
-        assertThat(catalog.decisions().all()).hasSizeGreaterThan(1000);
-        System.out.println("HEAP " + (heapInUse() - before) + " "
-                + catalog.decisions().all().size());
+        assertThat(catalog.decisions().numbered(1001)).isPresent();
         assertThat(heapInUse() - before).isLessThan(32L * Limits.MIB);
         Reference.reachabilityFence(catalog);
     }
@@ -193,7 +188,7 @@ class GovernanceSharesTest {
     }
 
     private void carry(Encodable command) {
-        assertThat(tryLog(0, Courier.NAME, List.of(command.encode()))).isPositive();
+        assertThat(tryLog(0, "carrier", List.of(command.encode()))).isPositive();
     }
 
     /** Returns what the slice counts for, or 0 if replicas would not have logged it. */
@@ -207,7 +202,7 @@ class GovernanceSharesTest {
     }
 
     private Slice sliceOf(int member, String app, List<byte[]> commands) {
-        PrivateKeys own = keys.computeIfAbsent(app, any -> PrivateKeys.generate(random));
+        PrivateKeys own = keysOf(app);
         var records = Records.of(commands);
         var header = new SliceHeader(
                 new PublisherId(new AppId(member, app, own.publicKeys()), 0),
@@ -221,6 +216,10 @@ class GovernanceSharesTest {
                 Authorship.sign(roster.exchange(), own.signing(), List.of(header))
                         .get(0),
                 records);
+    }
+
+    private PrivateKeys keysOf(String app) {
+        return keys.computeIfAbsent(app, any -> PrivateKeys.generate(random));
     }
 
     private Roster found(int diskGib) {

@@ -39,6 +39,7 @@ import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.Listener;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Peer;
+import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -116,7 +117,10 @@ public final class InboundPeers implements Acceptor {
     }
 
     public Listener listen(InetSocketAddress address, Identity self) throws IOException {
-        return loops.forHandshakes().listen(address, self, LIMITS, maxConnections(seat.size()), this);
+        Transport handshakes = loops.forHandshakes();
+        Listener listener = handshakes.listen(address, self, LIMITS, maxConnections(seat.size()), this);
+        seat.group().nodes().forEach(node -> listener.expectCallsFrom(node.peerAddress(), handshakes.nextLoop()));
+        return listener;
     }
 
     @Override
