@@ -2,12 +2,16 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.governance.Catalog;
@@ -54,14 +58,17 @@ class SharesTest {
         assertThat(witness.replica.status().leaderChanges()).isZero();
     }
 
-    @Test
-    void aLyingLeaderOfTheGovernanceLogCannotExceedAShare() {
+    /** Proposed all at once, each batch would fit by the certified log. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20_000})
+    void aLyingLeaderOfTheGovernanceLogCannotExceedAShare(long gapMicros) {
         MemoryGroup.App padder = group.newApp(0, "padder");
         List<byte[]> padding = Collections.nCopies(1_000, new byte[100]);
         ChainHead tip = ChainHead.genesis(group.roster.exchange(), GOVERNANCE);
 
         for (int slice = 0; slice < 10; slice++) {
             tip = propose(0, tip, 0, padder.slice(GOVERNANCE, 1_000L * slice, padding));
+            group.runFor(gapMicros);
         }
         group.runFor(SECOND);
 
@@ -125,6 +132,25 @@ class SharesTest {
     }
 
     @Test
+    void followersDoNotBlameALeaderForASliceWhoseShareFilledWhileItWaited() {
+        group.createPartitions(MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", Limits.MIB / 2));
+        MemoryGroup.App flood = group.newApp(LIAR, "flood");
+        var relay = new Relay(List.of(flood.slice(5, 0, TINY)));
+        List.of(0, 2, 3, 4, 6).forEach(follower -> {
+            group.hosts.get(follower).sends = message -> !(message instanceof Relay);
+            group.hosts.get(LIAR).deliver(follower, relay);
+        });
+
+        publish(flood, 3, 0, MEBIBYTE);
+        group.hosts.forEach(host -> host.sends = _ -> true);
+        group.runFor(20 * SECOND);
+
+        assertThat(witness.height(5)).isZero();
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
     void aLyingLeaderCannotTakeMuchMoreThanItsShareOfTheDisks() {
         group.createPartitions(200 * MEMBERS);
         group.enact(new SetLimit(Limit.RETAINED_BYTES, "", Limits.MIB));
@@ -159,10 +185,19 @@ class SharesTest {
 
     @Test
     void aNodeWithNoRoomForRecordsStillFetchesTheGovernanceThatItMissed() {
-        group.createPartitions(MEMBERS);
+        int partitions = 4 * HistoryQuery.MAX_PARTITIONS;
+        group.createPartitions(partitions);
         MemoryGroup.Host full = group.hosts.get(6);
         full.replica.setDiskSpace(DiskSpace.EXHAUSTED);
-        publish(group.newApp(BANK, "payments"), 1, 0, MEBIBYTE);
+        MemoryGroup.App payments = group.newApp(BANK, "payments");
+        publish(payments, 1, 0, MEBIBYTE);
+        IntStream.rangeClosed(2, partitions)
+                .forEach(partition -> bank.submit(List.of(payments.slice(partition, 0, TINY))));
+        group.runUntil(() -> witness.log.size() > partitions);
+        var queries = new ArrayList<PeerMessage>();
+        full.sends = message -> !(message instanceof HistoryQuery) || queries.add(message);
+        group.runFor(4 * SECOND);
+        assertThat(queries).as("what it asks for in vain").hasSizeBetween(1, 3 * MEMBERS);
         MemoryGroup.Host leader = group.hosts.getFirst();
         leader.sends = message -> {
             if (message instanceof Proposal) {
@@ -172,8 +207,8 @@ class SharesTest {
         };
 
         publish(group.newApp(BANK, Courier.NAME), GOVERNANCE, 0, TINY);
-        group.runUntil(() -> full.height(GOVERNANCE) == 2);
 
+        assertThat(group.runUntil(() -> full.height(GOVERNANCE) >= 2)).isLessThan(3 * SECOND);
         assertThat(full.heldBytes).isLessThan(Limits.MIB);
     }
 
@@ -185,6 +220,7 @@ class SharesTest {
                     ChainHead.genesis(group.roster.exchange(), partition),
                     witness.height(GOVERNANCE),
                     flood.slice(partition, 0, MEBIBYTE));
+            group.runFor(20_000);
         }
     }
 
@@ -194,7 +230,6 @@ class SharesTest {
         group.hosts
                 .get(leader)
                 .broadcast(new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.admission())))));
-        group.runFor(20_000);
         return batch.head();
     }
 
