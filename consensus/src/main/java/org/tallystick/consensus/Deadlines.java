@@ -120,7 +120,7 @@ final class Deadlines {
                 requests.giveUp(partition, backlog);
                 backlogs.remove();
                 partition.markChanged();
-            } else if (requests.isOverItsRate(backlog)) {
+            } else if (requests.isOverItsRate(partition, backlog)) {
                 backlog.restartTimer(context.now);
             } else if (requests.isNext(partition, backlog.first())) {
                 chase(partition, backlog, waited, allowed);
