@@ -168,10 +168,10 @@ public final class GovernanceShares {
                 String member = catalog.roster().memberName(app.member());
                 Account account = accountOf(member);
                 long share = shareBytes(member, Courier.is(app));
-                account.shared(Courier.is(app)).add(costOf(slice), now, share);
+                account.shared(Courier.is(app)).add((double) costOf(slice), now, share);
                 account.credentials
                         .computeIfAbsent(keyOf(app), any -> new Usage())
-                        .add(costOf(slice), now, share / CREDENTIALS_PER_SHARE);
+                        .add((double) costOf(slice), now, share / CREDENTIALS_PER_SHARE);
             }
         }
     }

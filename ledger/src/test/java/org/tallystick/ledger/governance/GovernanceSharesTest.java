@@ -3,7 +3,6 @@ package org.tallystick.ledger.governance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -134,9 +133,8 @@ class GovernanceSharesTest {
             propose(new Revoke(BANKS_NAME, app, keysOf(app).publicKeys().signing()));
         }
 
-        assertThat(catalog.decisions().numbered(1001)).isPresent();
         assertThat(heapInUse() - before).isLessThan(32L * Limits.MIB);
-        Reference.reachabilityFence(catalog);
+        assertThat(catalog.decisions().numbered(1001)).isPresent();
     }
 
     @Test
