@@ -25,6 +25,9 @@ We guessed that counting bytes would bound memory well enough, and were wrong. T
 
 A limit on open proposals would not have helped, as these are enacted at once. So there is none.
 
+A share that comes back also showed a bug in the client, which did not take back the sequence number of a refused command. Every later command
+then skipped a number. That had never mattered, as none could have been logged anyway.
+
 ## The disks
 
 | Option | Why not |

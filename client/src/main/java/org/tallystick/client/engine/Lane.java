@@ -346,6 +346,8 @@ final class Lane extends Line.Item<Lane> {
     void onRefused(Flight flight, Refusal reason) {
         // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
         session++;
+        // A share comes back, and the next slice must then take the number that this one has left unused.
+        ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
                 ? new ClientException(
                         Failure.SEQUENCE_GAP,
