@@ -54,7 +54,7 @@ final class Context {
         this.pace = new Pace(tuning.paceMicros());
         this.outbox = new Outbox(pace, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
         this.epochs = new Epochs(seat, effects);
-        this.custody = new Custody(seat.size());
+        this.custody = new Custody(seat.size(), tuning.uncertifiedBytes());
     }
 
     /** False while the disk is too slow or too full. The replica catches up later. */

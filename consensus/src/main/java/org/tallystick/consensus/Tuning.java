@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.Limits;
+
 /**
  * A replica's timers and bounds. None of them bears on safety.
  *
@@ -9,6 +11,8 @@ package org.tallystick.consensus;
  * @param minPatienceMicros the least time that a slice may take before it counts as late
  * @param probationMicros how long a member must be well before it is handed its partitions back
  * @param clockToleranceMillis how far a new batch's time may be from this node's clock
+ * @param uncertifiedBytes how much of uncertified batches it holds on one member's word. The default is four times what an
+ *     honest leader has under way. Only simulations lower it, so as to reach it with little data
  */
 public record Tuning(
         long paceMicros,
@@ -16,6 +20,8 @@ public record Tuning(
         long silenceMicros,
         long minPatienceMicros,
         long probationMicros,
-        long clockToleranceMillis) {
-    public static final Tuning DEFAULT = new Tuning(3_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000);
+        long clockToleranceMillis,
+        long uncertifiedBytes) {
+    public static final Tuning DEFAULT =
+            new Tuning(3_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000, 64L * Limits.MIB);
 }

@@ -202,7 +202,8 @@ public record NodeConfig(
                 duration(in, "silenceMicros", usual.silenceMicros()),
                 duration(in, "minPatienceMicros", usual.minPatienceMicros()),
                 duration(in, "probationMicros", usual.probationMicros()),
-                duration(in, "clockToleranceMillis", usual.clockToleranceMillis()));
+                duration(in, "clockToleranceMillis", usual.clockToleranceMillis()),
+                usual.uncertifiedBytes());
         if (tuning.silenceMicros() < 2 * tuning.heartbeatMicros()) {
             throw in.wrong("silenceMicros", "must be at least two heartbeats, or healthy peers will be taken for dead");
         }

@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -274,15 +275,17 @@ public final class SimulatedExchange {
                         : Optional.of(machine + " is not mended"));
     }
 
-    /** Until every record of the topic has been trimmed, as it must be in the end if its retention is short. */
+    /** Until every record that the topic has now is trimmed, as it must be if its retention is short. A liar may add more. */
     public void runUntilExpired(Topic topic) {
+        Map<Integer, Long> endOffsets = IntStream.range(0, topic.partitionCount())
+                .mapToObj(topic::partitionId)
+                .collect(
+                        Collectors.toMap(partition -> partition, stage.auditor().apps()::endOffset));
         await(
                 Invariant.EXPIRED_DATA_GOES,
-                () -> IntStream.range(0, topic.partitionCount())
-                        .map(topic::partitionId)
-                        .filter(partition -> stage.chronicle().trimmedOffsets(partition)
-                                < stage.auditor().apps().endOffset(partition))
-                        .mapToObj(partition -> "partition " + partition + " keeps records that have expired")
+                () -> endOffsets.entrySet().stream()
+                        .filter(end -> stage.chronicle().trimmedOffsets(end.getKey()) < end.getValue())
+                        .map(end -> "partition " + end.getKey() + " keeps records that have expired")
                         .findFirst());
     }
 

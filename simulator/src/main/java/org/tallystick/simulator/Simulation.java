@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
@@ -37,12 +39,18 @@ public final class Simulation {
             Coverage coverage,
             @Nullable Violation violation) {}
 
+    // The costly kinds of run, as shares of all seeds.
+    private static final double LONG_STORMS = 0.1;
+    private static final double BULK = 0.015;
+    private static final double FLOODS = 0.02;
+
     private final World world;
     private final Dice dice;
     private final SimulatedExchange exchange;
     private final List<SimulatedExchange> groups;
     private final Founders founders;
     private final Traffic traffic;
+    private final boolean isStormLong;
     private final @Nullable Politics politics;
 
     /** Null in the runs in which the roster stays as it is. */
@@ -51,12 +59,13 @@ public final class Simulation {
     private Simulation(World world, int groupCount, boolean hasPolitics, boolean changesRoster) {
         this.world = world;
         dice = world.dice();
+        isStormLong = dice.chance(LONG_STORMS);
         exchange = new SimulatedExchange(
                 world,
                 dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)),
                 groupCount,
                 groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
-                drawTuning(dice));
+                drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
         groups = exchange.groups();
         founders = exchange.stage().founders();
         traffic = new Traffic(exchange);
@@ -93,8 +102,11 @@ public final class Simulation {
                 seed, simulation.founders.size(), world.nowMicros(), world.fingerprint(), world.coverage(), violation);
     }
 
-    /** The real timers, except that leadership may be handed back soon enough to happen within a storm. */
-    private static Tuning drawTuning(Dice dice) {
+    /**
+     * The real timers, except that leadership may be handed back soon enough to happen within a storm. The limit on
+     * uncertified batches may be a thousandth of the real one, which takes gigabytes and a minute of CPU to reach.
+     */
+    private static Tuning drawTuning(Dice dice, boolean hasSmallLimit) {
         Tuning real = Tuning.DEFAULT;
         return new Tuning(
                 real.paceMicros(),
@@ -102,15 +114,20 @@ public final class Simulation {
                 real.silenceMicros(),
                 real.minPatienceMicros(),
                 dice.nextBoolean() ? real.probationMicros() : 2 * World.SECOND,
-                real.clockToleranceMillis());
+                real.clockToleranceMillis(),
+                hasSmallLimit ? dice.anyScale(4 * Limits.KIB, 64 * Limits.KIB) : real.uncertifiedBytes());
     }
 
     private void run() {
         groups.forEach(group ->
                 group.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND)));
         recruitLiars();
+        List<MemoryWatch> memory = groups.stream().map(MemoryWatch::new).toList();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(_ -> traffic.addTopic());
+        if (!isStormLong && dice.chance(BULK)) {
+            traffic.addBulk();
+        }
         withPolitics(Politics::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
@@ -126,11 +143,12 @@ public final class Simulation {
         if (dice.nextBoolean()) {
             groups.forEach(this::leaveABareQuorum);
         }
-        exchange.runUntil(traffic::hasAllTopics);
-        withPolitics(members -> exchange.runUntil(members::isSettled));
-        exchange.runUntilAppsAreDone();
+        exchange.await(Invariant.PROGRESS, this::firstPending);
         if (reseating != null) {
             exchange.runUntil(reseating::isComplete);
+        }
+        if (dice.chance(0.3)) {
+            carryOnAsUsual();
         }
         traffic.publishEverywhere();
         withPolitics(Politics::publish);
@@ -141,6 +159,7 @@ public final class Simulation {
             exchange.runUntil(reseating::isDoneEverywhere);
         }
         world.record(Milestone.PROGRESS_RESUMED, "calm");
+        memory.forEach(MemoryWatch::awaitRelease);
         if (dice.chance(0.3)) {
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
@@ -156,6 +175,23 @@ public final class Simulation {
         if (!mended.isEmpty() || dice.chance(0.3)) {
             readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
         }
+    }
+
+    /** All that the storm has left undone has one deadline. */
+    private Optional<String> firstPending() {
+        if (!traffic.hasAllTopics() || (politics != null && !politics.isSettled())) {
+            return Optional.of("a topic or motion is not decided");
+        }
+        return exchange.apps().stream()
+                .flatMap(app -> app.unfinished().stream())
+                .findFirst();
+    }
+
+    /** Gives the liars time, and batches, to work on with no accident to blame. */
+    private void carryOnAsUsual() {
+        long untilMicros = world.nowMicros() + dice.anyScale(8 * World.SECOND, 20 * World.SECOND);
+        world.repeat(World.SECOND / 2, () -> world.nowMicros() < untilMicros, traffic::burst);
+        exchange.runFor(untilMicros - world.nowMicros());
     }
 
     private void withPolitics(Consumer<Politics> step) {
@@ -192,10 +228,13 @@ public final class Simulation {
     private void recruitLiars() {
         int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
         List<Lie> usual = Stream.of(Lie.values())
-                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && !Thieves.LIES.contains(lie))
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && lie != Lie.FLOOD && !Thieves.LIES.contains(lie))
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
+        // These have so many variants that they need more seeds than other lies do.
+        lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
+        lies.addAll(dice.someOf(List.of(Lie.FLOOD), FLOODS));
         double eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
         double twinChance = dice.chance(0.25) ? 0.8 : 0;
         // The first topic's first partition is the busiest, and member 1 leads it.
@@ -220,23 +259,33 @@ public final class Simulation {
     }
 
     private void weatherTheStorm() {
-        long durationMicros = dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
+        long durationMicros = isStormLong
+                ? dice.anyScale(60 * World.SECOND, 240 * World.SECOND)
+                : dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
         List<Storm> storms =
                 groups.stream().map(group -> new Storm(group, traffic)).toList();
         Storm storm = storms.getFirst();
         setLying(true);
         pickSides();
-        world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), storm::isRaging, this::pickSides);
+        world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), () -> true, this::pickSides);
         separateTwins();
         traffic.flow(durationMicros, storm::isRaging);
         withPolitics(members -> members.flow(durationMicros, storm::isRaging));
-        storms.forEach(Storm::begin);
+        var stormy = new ArrayList<SimulatedExchange>();
+        for (int group = 0; group < groups.size(); group++) {
+            if (storms.get(group).begin(isStormLong) || reseating != null) {
+                stormy.add(groups.get(group));
+            } else {
+                StandingWatch.begin(groups.get(group));
+            }
+        }
         if (reseating != null) {
             changeRosterDuring(storms, reseating);
         }
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);
         storms.forEach(Storm::end);
+        stormy.forEach(StandingWatch::begin);
         separateTwins();
     }
 
@@ -282,15 +331,19 @@ public final class Simulation {
     }
 
     /**
-     * A member that has lost its disk needs a quorum of others to rejoin. If that takes a liar's vote, the liars stop for a
-     * while. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
+     * P8 owes progress if a quorum of honest members remember their votes, and then the liars get no pause. With fewer, a
+     * member needs a liar's vote to rejoin, so the liars stop until it has. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
      */
     private boolean awaitAQuorumOfHonestVoters() {
         BooleanSupplier hasQuorum = () -> groups.stream()
                 .allMatch(group -> group.honest().stream()
-                                .filter(machine -> !machine.drives().isDamaged())
+                                .filter(machine -> !machine.drives().hasLostVotes())
                                 .count()
                         >= founders.quorum());
+        if (hasQuorum.getAsBoolean()) {
+            return true;
+        }
+        world.record(Milestone.LIARS_PAUSED_FOR_A_REJOIN, "calm");
         setLying(false);
         boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
         setLying(true);

@@ -2,10 +2,12 @@ package org.tallystick.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.App;
 import org.tallystick.simulator.machine.Drives;
@@ -21,6 +23,9 @@ import org.tallystick.simulator.world.World;
  * at once would spend its time recovering, and reach fewer of the deep states.
  */
 final class Storm {
+    /** A long storm has about as many accidents as a short one, beside its lasting loss. */
+    private static final int LONG_STORM_SLOWDOWN = 10;
+
     private final SimulatedExchange exchange;
     private final Traffic traffic;
     private final World world;
@@ -41,7 +46,8 @@ final class Storm {
         return isRaging;
     }
 
-    void begin() {
+    /** Returns false if it has drawn no kind of accident at all. */
+    boolean begin(boolean isLong) {
         List<Runnable> kinds = List.of(
                 this::changeWeather,
                 this::partition,
@@ -57,8 +63,14 @@ final class Storm {
                 this::damageADisk,
                 () -> anyApp().process().disturb(),
                 () -> anyApp().restart());
-        for (Runnable kind : dice.someOf(kinds, dice.oneOf(List.of(0.1, 0.25, 0.25, 0.5)))) {
-            world.repeat(dice.anyScale(500 * World.MILLISECOND, 6 * World.SECOND), this::isRaging, () -> {
+        List<Runnable> drawn = dice.someOf(kinds, dice.oneOf(List.of(0.1, 0.25, 0.25, 0.5)));
+        if (isLong) {
+            duringStorm(dice.nextLong(2 * World.SECOND), this::loseOneSideForGood);
+        }
+        for (Runnable kind : drawn) {
+            long gapMicros =
+                    dice.anyScale(500 * World.MILLISECOND, 6 * World.SECOND) * (isLong ? LONG_STORM_SLOWDOWN : 1);
+            world.repeat(gapMicros, this::isRaging, () -> {
                 // A fault does most harm while batches are in flight.
                 if (dice.nextBoolean()) {
                     traffic.burst();
@@ -66,6 +78,7 @@ final class Storm {
                 duringStorm(dice.around(6 * network.latencyMicros()), kind);
             });
         }
+        return isLong || !drawn.isEmpty();
     }
 
     void end() {
@@ -143,10 +156,33 @@ final class Storm {
     /** Stops many batches at one phase, for some members or all: the states from which a leader change is hardest. */
     private void loseOneKindOfMessage() {
         List<Machine> deaf = dice.chance(0.3) ? exchange.machines() : someMachines();
-        Object kind = dice.nextBoolean() ? dice.oneOf(List.of(Phase.values())) : dice.oneOf(List.of(Lane.values()));
+        Object kind = anyKindOfMessage();
         world.record(Fault.ONE_KIND_OF_MESSAGE_LOST, kind + " to " + deaf);
-        afterAWhile(network.block((_, to, message) -> deaf.contains(to)
-                && (kind instanceof Phase phase ? VoteFilter.carries(message, phase) : kind.equals(message.lane()))));
+        afterAWhile(network.block((_, to, message) -> deaf.contains(to) && isOfKind(kind, message)));
+    }
+
+    /** Until the storm ends, some links lose one kind of message, or all, in one direction. Whatever that leaves behind piles up. */
+    private void loseOneSideForGood() {
+        Object kind = dice.chance(0.2) ? "everything" : anyKindOfMessage();
+        List<Machine> senders = dice.chance(0.7) ? exchange.machines() : someMachines();
+        double shareOfLinks = dice.oneOf(List.of(0.3, 0.5, 1.0));
+        var deafTo = new LinkedHashMap<Machine, List<Machine>>();
+        senders.forEach(sender -> deafTo.put(sender, dice.someOf(exchange.machines(), shareOfLinks)));
+        world.record(Fault.LONG_ONE_SIDED_LOSS, kind + " " + deafTo);
+        network.block(
+                (from, to, message) -> deafTo.getOrDefault(from, List.of()).contains(to) && isOfKind(kind, message));
+    }
+
+    private Object anyKindOfMessage() {
+        return dice.nextBoolean() ? dice.oneOf(List.of(Phase.values())) : dice.oneOf(List.of(Lane.values()));
+    }
+
+    private static boolean isOfKind(Object kind, PeerMessage message) {
+        return switch (kind) {
+            case Phase phase -> VoteFilter.carries(message, phase);
+            case Lane lane -> message.lane() == lane;
+            default -> true;
+        };
     }
 
     private void pause() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -27,6 +28,7 @@ final class Traffic {
     private final int largestPaddingBytes;
     private final double hugeChance;
     private int topicsAskedFor;
+    private @Nullable Topic bulkTopic;
     private int messages;
     private boolean isAddingGroups;
 
@@ -53,6 +55,25 @@ final class Traffic {
                 exchange.subscriberAt(dice.nextInt(members), topic);
             }
         });
+    }
+
+    /** A topic in which every member leads a few partitions, with publishers enough to fill all of their pipelines. */
+    void addBulk() {
+        var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1);
+        exchange.createTopic(command, dice.nextInt(members), topic -> {
+            topics.add(topic);
+            bulkTopic = topic;
+        });
+    }
+
+    private void publishInBulk(Topic topic) {
+        for (int home = 0; home < members; home++) {
+            PublisherApp publisher = exchange.publisherAt(home, true);
+            for (int i = dice.nextInt(3, 7); i > 0; i--) {
+                int paddingBytes = dice.nextBoolean() ? Limits.MIB : dice.nextInt(Limits.MIB / 2, Limits.MIB);
+                publisher.publish(topic, dice.nextInt(topic.partitionCount()), "m" + messages++, paddingBytes);
+            }
+        }
     }
 
     /** The first topic stays in one group, so that one machine alone can serve all of it. */
@@ -94,6 +115,10 @@ final class Traffic {
 
     /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
     void flow(long durationMicros, BooleanSupplier goesOn) {
+        Topic bulk = bulkTopic;
+        if (bulk != null) {
+            world.after(dice.nextLong(durationMicros / 10), () -> publishInBulk(bulk));
+        }
         long bursts = dice.anyScale(10, 240 / (1 + largestBurst / 3));
         world.repeat(durationMicros / bursts, goesOn, () -> burst(anyPartition()));
         if (dice.chance(0.3)) {

@@ -29,8 +29,12 @@ public enum Invariant {
     P6_NO_FALSE_FAILURE,
     /** A node answers nothing about the log until it has what its peers had when it started. */
     P7_CATCH_UP_BEFORE_ANSWERING,
-    /** Once faults stop, every message is acknowledged and delivered, whatever the liars go on doing (P6). */
+    /** Once faults stop, every message is acknowledged and delivered, whatever the liars go on doing (P6 and P8). */
     PROGRESS,
+    /** Without accidents, no honest node is cut off, and none begins to accuse another, whatever the liars do. */
+    LIARS_CANNOT_HARM_A_STANDING,
+    /** No member can make an honest node hold more than its share, and an honest one's share is freed in the end. */
+    P9_MEMORY_IS_BOUNDED,
 
     /** Across restarts, an honest member's attestations lie on one chain, and so do its votes in each view until a certificate contradicts them. */
     NO_CONFLICTING_VOTES,
@@ -71,7 +75,7 @@ public enum Invariant {
     RETIRED_KEYS_DECIDE_NOTHING,
     /** Whatever others say, an honest member asks for views at a bounded rate. */
     NO_STORM_OF_ASKS,
-    /** Nothing that an honest member sends fails inspection, and no client calls one a liar. */
+    /** Nothing that an honest member or client sends is refused as too large, malformed or false, and no client calls one a liar. */
     HONEST_MEMBERS_ARE_BELIEVED,
     /** No input stops an honest node or client, or makes it spin. */
     NO_CRASH;

@@ -5,6 +5,9 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.simulator.invariant.RightsAudit;
@@ -30,6 +33,7 @@ public final class Conspiracy {
     final RosterAudit rosters;
     final Forger forger;
 
+    private final SignatureCache signatures;
     private final RogueApp rogueApp;
     private final List<Liar> liars = new ArrayList<>();
     private final Set<BundleId> backed = new HashSet<>();
@@ -46,6 +50,7 @@ public final class Conspiracy {
         keyring = stage.keyring();
         rosters = stage.rosters();
         forger = new Forger(founders, keyring, chronicle, dice);
+        signatures = stage.signatures();
         rogueApp = new RogueApp(stage);
     }
 
@@ -81,6 +86,16 @@ public final class Conspiracy {
 
     List<Integer> members() {
         return liars.stream().map(Liar::member).distinct().toList();
+    }
+
+    /** Tells a liar what a peer will make of a message. It lacks the peer's key for tags, so it goes by signatures. */
+    Inspector inspectorAt(int peer, int liar) {
+        return new Inspector(
+                new Seat(keyring.latest(), founders.group(), peer),
+                keyring::latest,
+                founders.nodeKeys(liar).agreement(),
+                signatures,
+                world::nowMicros);
     }
 
     /** Has every liar cast all three votes on a bundle, without looking at it. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -23,6 +24,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;
@@ -51,6 +53,12 @@ final class Forger {
                 liar,
                 keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing(),
                 statements);
+    }
+
+    WaitReport waitReport(int liar, long timeMillis, int waitMillis) {
+        SigningKey key =
+                keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing();
+        return WaitReport.sign(keyring.latest(), founders.group(), liar, key, timeMillis, waitMillis);
     }
 
     static ChainHead parentOf(Batch batch) {

@@ -45,7 +45,9 @@ public final class Liar implements Conduct {
                 votes,
                 new CatchUpLies(this),
                 new ClientLies(this),
-                new Thieves(this));
+                new Thieves(this),
+                new FloodLies(this),
+                new ExtremeLies(this));
         gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
     }
 
@@ -138,6 +140,12 @@ public final class Liar implements Conduct {
 
     void send(int peer, PeerMessage message) {
         sendBytes(peer, message.encode());
+    }
+
+    void sendTogether(int peer, List<PeerMessage> messages) {
+        if (machine.isRunning()) {
+            gang.network.sendTogether(machine, peer, messages);
+        }
     }
 
     void sendBytes(int peer, byte[] bytes) {

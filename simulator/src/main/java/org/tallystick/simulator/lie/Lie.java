@@ -58,6 +58,12 @@ public enum Lie {
     HISTORY_ALTERED,
     OLD_MESSAGE_REPLAYED,
     GARBLED_BYTES,
+    /** A well-formed message with one field set to an extreme: to a peer, to a client, or from the liar's app to a node. */
+    EXTREME_FIELD,
+    EXTREME_ANSWER,
+    EXTREME_REQUEST,
+    /** Hundreds of slices of the largest size, for one member to hold. */
+    FLOOD,
 
     DELIVERY_ALTERED,
     DELIVERY_SKIPPED,

@@ -80,16 +80,49 @@ public final class RogueApp {
         return submission;
     }
 
+    /** A valid first slice of a new publisher. */
+    Submission signed(int partition) {
+        return submission(instances++, partition, true, _ -> true);
+    }
+
+    /** That of a new publisher. */
+    SliceHeader newHeader(int partition, long firstSequence, Records records) {
+        return headerOf(instances++, partition, firstSequence, records);
+    }
+
+    /** A valid slice with the model's numbers. If the model is another app's, a new publisher of this one takes its place. */
+    Submission signed(SliceHeader model, Records records) {
+        PublisherId publisher = model.publisher().app().equals(app.credential().app())
+                ? model.publisher()
+                : newHeader(0, 0, records).publisher();
+        var header = new SliceHeader(
+                publisher, model.partition(), model.session(), model.firstSequence(), model.count(), records.root());
+        Submission submission = submission(header, records, true, _ -> true);
+        stage.chronicle().add(submission);
+        return submission;
+    }
+
     private void send(int home, Submission submission) {
+        send(home, List.of(new ToNode.Publish(List.of(submission))));
+    }
+
+    void send(int home, List<ToNode> requests) {
         var connection = new ClientConnection(stage, app.credential().app(), home, DEAF);
-        connection.send(new ToNode.Publish(List.of(submission)));
+        requests.forEach(connection::send);
         stage.world().after(World.SECOND, connection::close);
     }
 
     private Submission submission(int instance, int partition, boolean isSigned, IntPredicate hasGoodTag) {
         Records records = Records.of(List.of(stage.dice().bytes(16)));
-        var header =
-                new SliceHeader(new PublisherId(app.credential().app(), instance), partition, 0, 0, 1, records.root());
+        return submission(headerOf(instance, partition, 0, records), records, isSigned, hasGoodTag);
+    }
+
+    private SliceHeader headerOf(int instance, int partition, long firstSequence, Records records) {
+        var publisher = new PublisherId(app.credential().app(), instance);
+        return new SliceHeader(publisher, partition, 0, firstSequence, records.count(), records.root());
+    }
+
+    private Submission submission(SliceHeader header, Records records, boolean isSigned, IntPredicate hasGoodTag) {
         Digest exchange = stage.founders().roster().exchange();
         Authorship authorship = Authorship.sign(
                         isSigned ? exchange : records.root(), app.keys().signing(), List.of(header))

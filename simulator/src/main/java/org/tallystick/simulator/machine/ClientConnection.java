@@ -71,6 +71,9 @@ public final class ClientConnection implements Connection {
         }
         byte[] bytes = message.encode();
         world.witness(bytes);
+        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(
+                bytes.length <= ToNode.MAX_FRAME_BYTES, () -> name + " sent a frame that no node takes");
+        machine.costs().onRequest(bytes.length);
         ToNode request = ByteReader.decode(bytes, ToNode::read);
         world.trace(name, () -> "=> " + machine + " " + Describe.request(request));
         if (request instanceof ToNode.Publish publish) {
@@ -143,6 +146,9 @@ public final class ClientConnection implements Connection {
 
         @Override
         public void send(Reply reply) {
+            Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(
+                    reply.bytes().length <= Limits.MAX_FRAME_BYTES,
+                    () -> machine + " sent a frame that no client takes");
             ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
             standing = honest instanceof ToClient.StandingIs(Standing changed) ? changed : standing;
             Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(

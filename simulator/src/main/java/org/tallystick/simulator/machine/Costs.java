@@ -1,11 +1,15 @@
 package org.tallystick.simulator.machine;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
-/** What one machine has sent to other nodes, over all its restarts. */
+/** What one machine has sent to other nodes, and been sent by apps, over all its restarts. */
 public final class Costs {
     private final Set<Machine> neighbours = new HashSet<>();
+    private final Map<Machine, Long> bytesByReceiver = new HashMap<>();
+    private long bytesFromApps;
     private long messages;
     private long bytes;
 
@@ -13,6 +17,19 @@ public final class Costs {
         neighbours.add(to);
         messages++;
         bytes += sizeBytes;
+        bytesByReceiver.merge(to, (long) sizeBytes, Long::sum);
+    }
+
+    void onRequest(int sizeBytes) {
+        bytesFromApps += sizeBytes;
+    }
+
+    public long bytesTo(Machine receiver) {
+        return bytesByReceiver.getOrDefault(receiver, 0L);
+    }
+
+    public long bytesFromApps() {
+        return bytesFromApps;
     }
 
     /** How many nodes it has ever sent anything to, or been asked by. */

@@ -58,6 +58,7 @@ public final class Drives {
 
     private boolean isRotten;
     private boolean isDamaged;
+    private boolean hasLostVotes;
     private boolean knowsOfAmnesia;
     private boolean needsWitness;
 
@@ -83,6 +84,7 @@ public final class Drives {
             onAmnesia(true);
         }
         needsWitness = isDamaged && isSilentLoss(recovered);
+        hasLostVotes |= needsWitness || recovered.hasAmnesia();
         surveysHeard.clear();
     }
 
@@ -306,8 +308,14 @@ public final class Drives {
         return isDamaged && !knowsOfAmnesia;
     }
 
+    /** Whether damage has cost it a vote, as of its last start, and it has not been seen to vote everywhere since. */
+    public boolean hasLostVotes() {
+        return isDamaged && hasLostVotes;
+    }
+
     public void markRecovered() {
         isDamaged = false;
+        hasLostVotes = false;
     }
 
     public boolean isRotten() {

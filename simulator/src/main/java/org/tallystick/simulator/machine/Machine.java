@@ -229,6 +229,16 @@ public final class Machine {
         return process == null ? Map.of() : process.replica().views();
     }
 
+    /** How often its node has held that member to have proposed two batches for one place. */
+    public long equivocationsOf(int member) {
+        return process == null ? 0 : process.replica().conduct(member).equivocations();
+    }
+
+    /** What its replica and its serving of clients keep on the heap. */
+    public long bytesInMemory() {
+        return process == null ? 0 : HeapWalk.bytesReachableFrom(process.replica(), process.serving());
+    }
+
     public String status() {
         return name + " "
                 + (process == null ? "is down" : process.replica().status() + " views " + new TreeMap<>(views()));

@@ -7,11 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.simulator.invariant.Auditor;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Describe;
@@ -110,13 +113,20 @@ public final class Network {
 
     /** Sends to every machine of each of these members. */
     public void send(Machine from, List<Integer> members, byte[] bytes) {
+        send(from, members, bytes, this::drawLatencyMicros);
+    }
+
+    /** Times messages of several lanes so that they arrive together and in this order, as a liar can, if no fault intervenes. */
+    public void sendTogether(Machine from, int member, List<PeerMessage> messages) {
+        long latency = drawLatencyMicros();
+        messages.forEach(message -> send(from, List.of(member), message.encode(), () -> latency));
+    }
+
+    private void send(Machine from, List<Integer> members, byte[] bytes, LongSupplier latency) {
         world.witness(bytes);
-        PeerMessage message;
-        try {
-            // Messages are immutable, so all the receivers can share one decoding.
-            message = ByteReader.decode(bytes, PeerMessage::read);
-        } catch (MalformedException e) {
-            from.onRejected(e);
+        // Messages are immutable, so all the receivers can share one decoding.
+        PeerMessage message = decode(from, bytes);
+        if (message == null) {
             return;
         }
         world.trace(from, () -> "-> " + members + " " + Describe.message(message, chronicle));
@@ -127,9 +137,9 @@ public final class Network {
                 from.costs().onSent(to, bytes.length);
                 Badge badge = from.badge();
                 Runnable arrival = () -> to.receive(from, badge, message);
-                carry(from, to, message, arrival);
+                carry(from, to, message, latency, arrival);
                 if (befalls(weather.duplication, Fault.MESSAGE_DUPLICATED)) {
-                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message, arrival));
+                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message, latency, arrival));
                 }
             }
         }
@@ -140,17 +150,30 @@ public final class Network {
         byte[] bytes = message.encode();
         world.witness(bytes);
         from.costs().onSent(to, bytes.length);
-        carry(from, to, message, onArrival);
+        if (decode(from, bytes) != null) {
+            carry(from, to, message, this::drawLatencyMicros, onArrival);
+        }
     }
 
-    private void carry(Machine from, Machine to, PeerMessage message, Runnable onArrival) {
+    /** Null if a receiver would refuse the frame, whether or not it arrives. */
+    private static @Nullable PeerMessage decode(Machine from, byte[] bytes) {
+        try {
+            MalformedException.require(bytes.length <= Limits.MAX_FRAME_BYTES, "a frame is too large");
+            return ByteReader.decode(bytes, PeerMessage::read);
+        } catch (MalformedException e) {
+            from.onRejected(e);
+            return null;
+        }
+    }
+
+    private void carry(Machine from, Machine to, PeerMessage message, LongSupplier latency, Runnable onArrival) {
         if (isBlocked(from, to, message) || befalls(weather.loss, Fault.MESSAGE_LOST)) {
             if (!(message instanceof Heartbeat)) {
                 world.trace(from, () -> "   lost on the way to " + to);
             }
             return;
         }
-        long arrival = world.nowMicros() + drawLatencyMicros();
+        long arrival = world.nowMicros() + latency.getAsLong();
         for (Delay delay : delays) {
             arrival += delay.which.blocks(from, to, message) ? delay.micros : 0;
         }

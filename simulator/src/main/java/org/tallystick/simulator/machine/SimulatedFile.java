@@ -8,12 +8,16 @@ import java.util.TreeMap;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
 
-/** A file's bytes, and what each sector held at the last sync. */
+/**
+ * A file's bytes, and what each sector held at the last sync. A sector's array is replaced and never changed, so copies of the
+ * file share it, and all sectors of zeros are one array. Large messages are mostly zeros, and so take little memory.
+ */
 final class SimulatedFile {
     private static final int SECTOR = Disk.SECTOR_BYTES;
+    private static final byte[] ZEROS = new byte[SECTOR];
 
     private final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
-    private byte[] bytes = new byte[0];
+    private byte[][] sectors = new byte[0][];
     private int size;
     private int syncedSize;
 
@@ -22,32 +26,50 @@ final class SimulatedFile {
     }
 
     void read(int position, ByteBuffer into) {
-        if (position < size) {
-            into.put(bytes, position, Math.min(into.remaining(), size - position));
+        for (int at = position; at < size && into.hasRemaining(); ) {
+            int length = Math.min(SECTOR - at % SECTOR, Math.min(into.remaining(), size - at));
+            into.put(sectors[at / SECTOR], at % SECTOR, length);
+            at += length;
         }
     }
 
     void write(int position, ByteBuffer from) {
         int end = position + from.remaining();
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.ceilDiv(Math.max(end, 2 * bytes.length), SECTOR) * SECTOR);
+        int had = sectors.length;
+        if (Math.ceilDiv(end, SECTOR) > had) {
+            sectors = Arrays.copyOf(sectors, Math.max(Math.ceilDiv(end, SECTOR), 2 * had));
+            Arrays.fill(sectors, had, sectors.length, ZEROS);
         }
         willChange(position, end);
-        from.get(bytes, position, from.remaining());
+        byte[] changed = new byte[SECTOR];
+        for (int at = position; at < end; ) {
+            int length = Math.min(SECTOR - at % SECTOR, end - at);
+            System.arraycopy(sectors[at / SECTOR], 0, changed, 0, SECTOR);
+            from.get(changed, at % SECTOR, length);
+            sectors[at / SECTOR] = Arrays.equals(changed, ZEROS) ? ZEROS : changed.clone();
+            at += length;
+        }
         size = Math.max(size, end);
     }
 
     void truncate(int newSize) {
         if (newSize < size) {
             willChange(newSize, size);
-            Arrays.fill(bytes, newSize, size, (byte) 0);
             size = newSize;
+            clearBeyondTheEnd();
+        }
+    }
+
+    private void clearBeyondTheEnd() {
+        Arrays.fill(sectors, Math.ceilDiv(size, SECTOR), sectors.length, ZEROS);
+        if (size % SECTOR != 0) {
+            sectors[size / SECTOR] = Arrays.copyOf(Arrays.copyOf(sectors[size / SECTOR], size % SECTOR), SECTOR);
         }
     }
 
     private void willChange(int from, int to) {
         for (int sector = from / SECTOR; sector * SECTOR < to; sector++) {
-            syncedSectors.computeIfAbsent(sector, s -> Arrays.copyOfRange(bytes, s * SECTOR, (s + 1) * SECTOR));
+            syncedSectors.putIfAbsent(sector, sectors[sector]);
         }
     }
 
@@ -62,15 +84,14 @@ final class SimulatedFile {
         boolean isTorn = false;
         for (Map.Entry<Integer, byte[]> sector : syncedSectors.entrySet()) {
             if (!dice.chance(survival)) {
-                byte[] left = dice.chance(0.2) ? dice.bytes(SECTOR) : sector.getValue();
-                System.arraycopy(left, 0, bytes, sector.getKey() * SECTOR, SECTOR);
+                sectors[sector.getKey()] = dice.chance(0.2) ? dice.bytes(SECTOR) : sector.getValue();
                 isTorn = true;
             }
         }
         if (!dice.chance(survival)) {
             size = dice.nextInt(Math.min(size, syncedSize), Math.max(size, syncedSize) + 1);
         }
-        Arrays.fill(bytes, size, bytes.length, (byte) 0);
+        clearBeyondTheEnd();
         sync();
         return isTorn;
     }
@@ -78,19 +99,21 @@ final class SimulatedFile {
     /** The length without the zeros that were written ahead. */
     int usedBytes() {
         int used = size;
-        while (used > 0 && bytes[used - 1] == 0) {
+        while (used > 0 && sectors[(used - 1) / SECTOR][(used - 1) % SECTOR] == 0) {
             used--;
         }
         return used;
     }
 
     void flipBit(int position, int bit) {
-        bytes[position] ^= (byte) (1 << bit);
+        byte[] changed = sectors[position / SECTOR].clone();
+        changed[position % SECTOR] ^= (byte) (1 << bit);
+        sectors[position / SECTOR] = changed;
     }
 
     SimulatedFile copy() {
         var copy = new SimulatedFile();
-        copy.bytes = bytes.clone();
+        copy.sectors = sectors.clone();
         copy.size = size;
         copy.syncedSize = size;
         return copy;

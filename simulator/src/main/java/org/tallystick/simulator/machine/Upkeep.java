@@ -17,6 +17,9 @@ final class Upkeep {
     static final long GAP_MICROS = World.SECOND / 2;
 
     private static final int SCRUB_STEP_BYTES = 32 * Limits.KIB;
+    /** At the usual step, a round through a few large messages would take longer than a run. */
+    private static final int MAX_STEPS_PER_ROUND = 50;
+
     /** The replica's own queries count from 1. */
     private static final long REPAIR_QUERY = -1;
 
@@ -36,7 +39,9 @@ final class Upkeep {
     Optional<HistoryQuery> step() {
         store.diskSpace();
         // The store's own count goes on across restarts.
-        long round = store.scrub(SCRUB_STEP_BYTES).rounds();
+        long round = store.scrub(
+                        Math.max(SCRUB_STEP_BYTES, (int) (machine.drives().bytesOfHistory() / MAX_STEPS_PER_ROUND)))
+                .rounds();
         firstScrubRound = firstScrubRound < 0 ? round : firstScrubRound;
         scrubRounds = round - firstScrubRound;
         List<Height> damage = store.damage();

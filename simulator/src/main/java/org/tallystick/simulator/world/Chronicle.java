@@ -17,6 +17,8 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
@@ -26,7 +28,10 @@ import org.tallystick.ledger.proof.Leaf;
 
 /** Everything that anyone has ever sent. The checks use it to read votes, and the liars to know what to lie about. */
 public final class Chronicle {
+    private static final int LARGE_BYTES = 64 * Limits.KIB;
+
     private final World world;
+    private final Map<Digest, Records> largeRecords = new HashMap<>();
     private final Map<Digest, Long> firstSeenMillis = new HashMap<>();
     private final Map<Digest, Batch> batches = new HashMap<>();
     private final Map<BundleId, Bundle> bundles = new HashMap<>();
@@ -52,8 +57,20 @@ public final class Chronicle {
     }
 
     public void add(Batch batch) {
-        batches.putIfAbsent(batch.hash(), batch);
+        batches.computeIfAbsent(batch.hash(), _ -> batch.sizeBytes() < LARGE_BYTES ? batch : sharingRecords(batch));
         firstSeenMillis.putIfAbsent(batch.hash(), world.trueDateMillis());
+    }
+
+    /** The same records may be proposed hundreds of times, and each decoding copies them. */
+    private Batch sharingRecords(Batch batch) {
+        return new Batch(
+                batch.header(),
+                batch.slices().stream()
+                        .map(slice -> new Slice(
+                                slice.header(),
+                                slice.authorship(),
+                                largeRecords.computeIfAbsent(slice.records().root(), _ -> slice.records())))
+                        .toList());
     }
 
     /** Notes a slice as its publisher sent it. Returns false if it had been sent before. */

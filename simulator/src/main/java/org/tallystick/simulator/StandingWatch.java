@@ -1,0 +1,101 @@
+package org.tallystick.simulator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/**
+ * Checks that liars alone cannot harm an honest member's standing in one group. From the moment that it begins there are
+ * no accidents, so once their effects have died down no honest node may be cut off, or begin to accuse another.
+ */
+final class StandingWatch {
+    /** Longer than a storm can keep a message on its way, and than a starting node waits for its peers. */
+    private static final long SETTLING_MICROS = 6 * World.SECOND;
+
+    /** On a slower network the jitter alone makes a node miss a heartbeat now and then, and it says so. */
+    private static final long STEADY_LATENCY_MICROS = 20 * World.MILLISECOND;
+
+    private static final long GAP_MICROS = 100 * World.MILLISECOND;
+
+    private final SimulatedExchange group;
+    private final World world;
+    private final Map<Machine, Long> votingSinceMicros = new HashMap<>();
+    private final Map<Machine, Long> accusedBy = new HashMap<>();
+    private List<Machine> running = List.of();
+    private long restarts;
+    private long changedAtMicros;
+
+    private StandingWatch(SimulatedExchange group) {
+        this.group = group;
+        world = group.stage().world();
+        changedAtMicros = world.nowMicros();
+    }
+
+    static void begin(SimulatedExchange group) {
+        var watch = new StandingWatch(group);
+        watch.world.repeat(GAP_MICROS, () -> true, watch::look);
+        group.network().tap(watch::onSent);
+    }
+
+    private void look() {
+        for (Machine machine : group.honest()) {
+            Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
+                    !machine.is(Standing.CUT_OFF) || !isSettled(), () -> machine + " is cut off");
+            for (Machine other : group.honest()) {
+                Invariant.NO_MEMBER_IS_FRAMED.require(
+                        machine.equivocationsOf(other.member()) == 0,
+                        () -> machine + " takes " + other + " for an equivocator");
+            }
+            if (machine.isVoting()) {
+                votingSinceMicros.putIfAbsent(machine, world.nowMicros());
+            } else {
+                votingSinceMicros.remove(machine);
+            }
+        }
+        noteStartsAndStops();
+    }
+
+    private void onSent(Machine from, PeerMessage message) {
+        if (!from.isHonest()
+                || group.network().latencyMicros() > STEADY_LATENCY_MICROS
+                || !(message instanceof Heartbeat heartbeat)) {
+            return;
+        }
+        long accused = heartbeat.opinion().accused();
+        Long before = accusedBy.put(from, accused);
+        long newlyAccused = before == null ? 0 : accused & ~before;
+        for (Machine other : newlyAccused == 0 ? List.<Machine>of() : group.honest()) {
+            Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
+                    (newlyAccused >> other.member() & 1) == 0
+                            || !(hasLongVoted(from) && hasLongVoted(other) && isSettled()),
+                    () -> from + " accuses " + other);
+        }
+    }
+
+    private boolean hasLongVoted(Machine machine) {
+        return world.nowMicros() - votingSinceMicros.getOrDefault(machine, Long.MAX_VALUE) > SETTLING_MICROS;
+    }
+
+    /** True if a quorum of honest nodes is up, and for some time no node has started or stopped. */
+    private boolean isSettled() {
+        noteStartsAndStops();
+        return running.size() >= group.stage().founders().quorum()
+                && world.nowMicros() - changedAtMicros > SETTLING_MICROS;
+    }
+
+    private void noteStartsAndStops() {
+        List<Machine> up = group.honest().stream().filter(Machine::isRunning).toList();
+        if (!up.equals(running) || restarts != group.count(Milestone.RESTART)) {
+            running = up;
+            restarts = group.count(Milestone.RESTART);
+            changedAtMicros = world.nowMicros();
+        }
+    }
+}
