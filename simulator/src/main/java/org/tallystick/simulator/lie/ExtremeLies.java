@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -18,6 +19,7 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.Waiting;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -31,15 +33,17 @@ import org.tallystick.simulator.world.World;
 /**
  * Well-formed messages with one extreme field, which a {@link Mutator} draws. They go in the place of the true message,
  * beside it, and in volleys among true messages about the same batches. A liar sends a peer only what passes inspection,
- * since anything else gets it ignored, and the rest of its lies would then reach nothing.
+ * since nothing else reaches the replica.
  */
 final class ExtremeLies implements Tactics, Mutator.Keys {
     /** Of all that a liar says. With more, its own node could not keep up with the others, and would have little to say. */
-    private static final double SHARE_OF_MESSAGES = 0.1;
+    private static final double SHARE_OF_MESSAGES = 0.15;
 
     private static final int MUTANTS_PER_VOLLEY = 24;
     /** A volley can set off what calls for the next. */
     private static final long MIN_GAP_MICROS = 50 * World.MILLISECOND;
+
+    private static final Records OWN_RECORDS = Records.of(List.of(new byte[16]));
 
     private final Liar liar;
     private final Conspiracy gang;
@@ -48,6 +52,9 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     /** One of each kind, so that a rare kind is tried as often as a common one. */
     private final Map<String, PeerMessage> latestByKind = new TreeMap<>();
 
+    private @Nullable PeerMessage lastSaid;
+    private @Nullable PeerMessage lastMutant;
+    private boolean isSameForAll;
     private long provokedAtMicros;
 
     ExtremeLies(Liar liar) {
@@ -59,13 +66,24 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
         latestByKind.put(message.getClass().getName(), message);
-        if (!liar.wants(Lie.EXTREME_FIELD) || !gang.dice.chance(SHARE_OF_MESSAGES)) {
+        // Only a mutant that all are sent can find a quorum.
+        if (!message.equals(lastSaid) || !isSameForAll) {
+            lastSaid = message;
+            isSameForAll = gang.dice.nextBoolean();
+            lastMutant = liar.wants(Lie.EXTREME_FIELD) && gang.dice.chance(SHARE_OF_MESSAGES)
+                    ? mutator.mutate(message, PeerMessage::read).orElse(null)
+                    : null;
+        }
+        PeerMessage mutant = lastMutant;
+        if (mutant == null || !passesInspection(peer, mutant)) {
             return List.of(message);
         }
-        return mutator.mutate(message, PeerMessage::read)
-                .filter(mutant -> passesInspection(peer, mutant) && liar.told(Lie.EXTREME_FIELD))
-                .map(mutant -> insteadOrBeside(message, mutant))
-                .orElse(List.of(message));
+        liar.told(Lie.EXTREME_FIELD);
+        if (mutant instanceof Proposal proposal) {
+            gang.chronicle.add(proposal);
+            gang.back(proposal.bundle());
+        }
+        return insteadOrBeside(message, mutant);
     }
 
     /** A replica that is changing a view is in its rarest states, so that is a good time for a volley. */
@@ -87,7 +105,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
 
     @Override
     public List<ToClient> tell(ToClient answer) {
-        if (!liar.wants(Lie.EXTREME_ANSWER) || !gang.dice.chance(3 * SHARE_OF_MESSAGES)) {
+        if (!liar.wants(Lie.EXTREME_ANSWER) || !gang.dice.chance(2 * SHARE_OF_MESSAGES)) {
             return List.of(answer);
         }
         return mutator.mutate(answer, ToClient::read)
@@ -148,7 +166,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     private List<ToNode> requestsAbout(CertifiedRange range) {
         int partition = range.partition();
         long height = range.first().height();
-        Submission slice = gang.rogueApp().signed(partition);
+        Submission slice = sign(ownSlice(partition));
         return List.of(
                 new ToNode.Publish(List.of(slice)),
                 new ToNode.SequenceQuery(1, slice.header().publisher(), partition),
@@ -200,7 +218,12 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     }
 
     @Override
-    public Submission sign(SliceHeader header, Submission model) {
-        return gang.rogueApp().signed(header, model.slice().records());
+    public SliceHeader ownSlice(int partition) {
+        return gang.rogueApp().newHeader(partition, 0, OWN_RECORDS);
+    }
+
+    @Override
+    public Submission sign(SliceHeader own) {
+        return gang.rogueApp().signed(own, OWN_RECORDS);
     }
 }

@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
@@ -93,6 +94,14 @@ final class Forger {
 
     static Batch withSlices(Batch model, List<Slice> slices) {
         return rebuild(model, parentOf(model), model.header().timeMillis(), slices);
+    }
+
+    static Proposal.Entry extended(Proposal.Entry entry, Submission last) {
+        var slices = new ArrayList<>(entry.batch().slices());
+        slices.add(last.slice());
+        var admissions = new ArrayList<>(entry.admissions());
+        admissions.add(last.admission());
+        return new Proposal.Entry(entry.view(), withSlices(entry.batch(), slices), admissions);
     }
 
     /** A batch that is just as valid as the model, but has another hash. */

@@ -22,6 +22,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.WaitReport;
@@ -39,8 +40,10 @@ final class Mutator {
 
         WaitReport sign(long timeMillis, int waitMillis);
 
-        /** The same records under this header, as a slice of the liar's own app. */
-        Submission sign(SliceHeader header, Submission model);
+        /** A liar cannot sign for another's app, so a first slice of its own app takes the place of any that it changes. */
+        SliceHeader ownSlice(int partition);
+
+        Submission sign(SliceHeader own);
     }
 
     private static final List<Long> LARGEST_LONGS = List.of((1L << 62) - 1, Long.MAX_VALUE, Long.MIN_VALUE, -1L);
@@ -97,9 +100,10 @@ final class Mutator {
                 collect("statements", envelope.statements(), all -> replace.apply(keys.sign(listOf(all))), fields);
             case Proposal proposal ->
                 collect("entries", proposal.entries(), all -> replace.apply(new Proposal(listOf(all))), fields);
+            case Proposal.Entry entry -> collectFromEntry(entry, replace, fields);
             case Batch batch -> collectFromBatch(batch, replace, fields);
-            case Submission model ->
-                collect(name, model.header(), other -> replace.apply(keys.sign((SliceHeader) other, model)), fields);
+            case Submission model -> collectFromOwnSlice(model.header().partition(), replace, fields);
+            case PublisherId id -> collectFromPublisher(id, replace, fields);
             case WaitReport report ->
                 collectFromRecord(report, other -> replace.apply(signedAnew((WaitReport) other)), fields);
             case Record record -> collectFromRecord(record, replace, fields);
@@ -123,6 +127,35 @@ final class Mutator {
             case List<?> items when !items.isEmpty() -> () -> dice.nextBoolean() ? List.of() : twice(items);
             default -> null;
         };
+    }
+
+    private void collectFromOwnSlice(
+            int partition, UnaryOperator<Object> replace, Map<String, List<Supplier<Object>>> fields) {
+        collectFromRecord(keys.ownSlice(partition), other -> replace.apply(keys.sign((SliceHeader) other)), fields);
+    }
+
+    private void collectFromPublisher(
+            PublisherId id, UnaryOperator<Object> replace, Map<String, List<Supplier<Object>>> fields) {
+        collect(
+                "instance",
+                id.instance(),
+                other -> replace.apply(new PublisherId(id.app(), (Long) other, id.expiresAtMillis())),
+                fields);
+        collect(
+                "expiry",
+                id.expiresAtMillis(),
+                other -> replace.apply(new PublisherId(id.app(), id.instance(), (Long) other)),
+                fields);
+    }
+
+    /** The entry's own fields, and those of one more slice at the end of its batch. */
+    private void collectFromEntry(
+            Proposal.Entry entry, UnaryOperator<Object> replace, Map<String, List<Supplier<Object>>> fields) {
+        collectFromRecord(entry, replace, fields);
+        if (!entry.admissions().isEmpty()) {
+            collectFromOwnSlice(
+                    entry.batch().partition(), own -> replace.apply(Forger.extended(entry, (Submission) own)), fields);
+        }
     }
 
     private void collectFromBatch(

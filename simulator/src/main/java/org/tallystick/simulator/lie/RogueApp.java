@@ -80,23 +80,13 @@ public final class RogueApp {
         return submission;
     }
 
-    /** A valid first slice of a new publisher. */
-    Submission signed(int partition) {
-        return submission(instances++, partition, true, _ -> true);
-    }
-
     /** That of a new publisher. */
     SliceHeader newHeader(int partition, long firstSequence, Records records) {
         return headerOf(instances++, partition, firstSequence, records);
     }
 
-    /** A valid slice with the model's numbers. If the model is another app's, a new publisher of this one takes its place. */
-    Submission signed(SliceHeader model, Records records) {
-        PublisherId publisher = model.publisher().app().equals(app.credential().app())
-                ? model.publisher()
-                : newHeader(0, 0, records).publisher();
-        var header = new SliceHeader(
-                publisher, model.partition(), model.session(), model.firstSequence(), model.count(), records.root());
+    /** A valid slice, which anybody may now log. */
+    Submission signed(SliceHeader header, Records records) {
         Submission submission = submission(header, records, true, _ -> true);
         stage.chronicle().add(submission);
         return submission;
