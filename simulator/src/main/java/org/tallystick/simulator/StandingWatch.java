@@ -29,7 +29,7 @@ final class StandingWatch {
     private final Map<Machine, Long> votingSinceMicros = new HashMap<>();
     private final Map<Machine, Long> accusedBy = new HashMap<>();
     private List<Machine> running = List.of();
-    private long restarts;
+    private long restartsAndEpochs;
     private long changedAtMicros;
 
     private StandingWatch(SimulatedExchange group) {
@@ -92,9 +92,12 @@ final class StandingWatch {
 
     private void noteStartsAndStops() {
         List<Machine> up = group.honest().stream().filter(Machine::isRunning).toList();
-        if (!up.equals(running) || restarts != group.count(Milestone.RESTART)) {
+        // A node whose key is retired is not heard from then on, though it stops only a little later.
+        long total = group.count(Milestone.RESTART)
+                + group.stage().keyring().latest().epoch();
+        if (!up.equals(running) || total != restartsAndEpochs) {
             running = up;
-            restarts = group.count(Milestone.RESTART);
+            restartsAndEpochs = total;
             changedAtMicros = world.nowMicros();
         }
     }
