@@ -1,0 +1,70 @@
+# Simulating halts
+
+A review found two ways to halt the exchange that 10,000 seeds had not. [every-veto-lets-go.md](every-veto-lets-go.md) has the fixes.
+
+- **The frame.** One liar proposes height 0 beside a true lock chain. Honest nodes then send height -1, and refuse each other.
+- **The wedge.** During a long loss of messages, the batches of abandoned views fill each leader's account of uncertified bytes.
+  Only a certificate emptied it, and a full account prevented certificates.
+
+## Why the calm missed them
+
+The checks were there: a seed failed if an honest message did not decode, or if the calm made no progress. The liars already went on
+lying in the calm, unless a rejoin needed their vote. What was missing were the inputs.
+
+| Missing | Why it mattered |
+|---|---|
+| Extreme fields | Every lie was written by hand, and none changed a batch's height. |
+| A liar who is still heard | `GARBLED_BYTES` could flip that field, but nearly all its other tries failed inspection, and the liar's lock chains were then ignored for 10 s. |
+| Messages that arrive together | The false proposal is forgotten at the end of the receiver's turn, about 0.1 ms later, and each lane drew its own latency. |
+| Time | A loss lasted 8 s at most, which is a few views. The wedge needs every leader to fail in turn. |
+| Bytes | Most runs publish under a megabyte, and the limit is 64 MiB for each leader. |
+
+## What was tried
+
+| Step | Result on the old protocol |
+|---|---|
+| A mutator whose liar sends only what passes inspection; storms of 1 to 4 minutes; large messages against the real limit | Neither halt in 1,800 seeds. |
+| The real limit, with every PREPARE lost and large messages waiting, forced in four seeds | No wedge was seen. One node held 434 MiB after 172 s. The three seeds that piled anything up took 41 to 407 CPU-seconds and 9 to 17 GB each. |
+| Volleys that arrive in one turn, also sent when a peer reports for a new view; fields drawn by name over all of a volley's messages | The frame in 2 of 800 seeds. |
+| The limit lowered to 16 to 256 KiB | No wedge in those 800. Forcing a long loss of PREPAREs gave 3 in 60. |
+| The limit lowered to 4 to 64 KiB, in four long storms of five | The table below. |
+
+My wrong guess was that large messages and the real limit would do, in a small share of the seeds. Every view copies all that waits to
+every disk, so the limit became a field of `Tuning`, which no configuration file sets. The other limits stay real, and floods reach those.
+
+## What it finds unaided
+
+Commit 2dc41aa has this simulator on the old protocol. There, `./tally simulate 1..3000 --keep-going` fails 25 seeds:
+
+| Halt | Seeds | Which | Invariant |
+|---|---|---|---|
+| The frame | 23, or 1 in 130 | 281, 284, 477, 586, 689, 777, 1264, … | `HONEST_MEMBERS_ARE_BELIEVED` |
+| The wedge | 2, or 1 in 1,500 | 276, 2227 | `PROGRESS` |
+
+To be sure of the causes, I changed a copy so that it makes no inquiry at height 0, and lifts the limit at the moment that the storm
+ends. The first six seeds of the frame and both of the wedge then pass. Both halts are now planted bugs, with one for each new invariant:
+
+| Bug | First seed | Invariant |
+|---|---|---|
+| `inquiry-below-height-zero` | 85 | `NO_CRASH`, since a `Height` of -1 can no longer be made |
+| `abandoned-batches-kept` | 276 | `PROGRESS` |
+| `rounds-unbounded` | 157 | `P9_MEMORY_IS_BOUNDED` |
+| `accusation-taken-on-trust` | 16 | `LIARS_CANNOT_HARM_A_STANDING` |
+
+## Decisions
+
+**Memory is counted by walking the heap.** The product's own accounts cannot show what they leave out. The walk starts at the replica and
+the serving code. It leaves out the store, and the node's queues are not simulated.
+
+**A share is tied to what its owner has sent.** Seven shares of 200 MiB are more than any seed sends, so their sum could never fail.
+
+**The liars pause less.** They used to pause for any honest member with a damaged disk, if the others were no quorum. Now the member must
+really have lost a vote. The storm's leftovers have one deadline instead of three in a row, and the liars go on changing victims in the calm.
+
+## Where the checks were wrong
+
+- The check on expiry waited until a topic had no records at all. The liar's app now publishes valid ones for ever, so the check is
+  about the records that exist when it begins.
+- The check on accusations failed where latencies of up to 150 ms jitter by more than a heartbeat, which is an accident and no lie. It now
+  applies up to 20 ms. It also failed just after a change of keys, before the retired node had stopped. That now counts as a stop.
+- The imitated scrub read 64 KiB a second, and could not finish a history of large messages. Its step now grows with the history.
