@@ -55,8 +55,8 @@ final class Context {
         this.pace = new Pace(tuning.paceMicros());
         this.outbox = new Outbox(pace, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
         this.epochs = new Epochs(seat, effects);
+        this.custody = new Custody(seat.size(), tuning.uncertifiedBytes());
         this.diskShares = new DiskShares(seat.size());
-        this.custody = new Custody(seat.size());
     }
 
     /** While it is, the replica stores no batches. It catches up later. */

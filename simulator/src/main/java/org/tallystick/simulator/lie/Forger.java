@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -15,6 +16,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
@@ -23,6 +25,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Founders;
@@ -51,6 +54,12 @@ final class Forger {
                 liar,
                 keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing(),
                 statements);
+    }
+
+    WaitReport waitReport(int liar, long timeMillis, int waitMillis) {
+        SigningKey key =
+                keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing();
+        return WaitReport.sign(keyring.latest(), founders.group(), liar, key, timeMillis, waitMillis);
     }
 
     static ChainHead parentOf(Batch batch) {
@@ -85,6 +94,14 @@ final class Forger {
 
     static Batch withSlices(Batch model, List<Slice> slices) {
         return rebuild(model, parentOf(model), model.header().timeMillis(), slices);
+    }
+
+    static Proposal.Entry extended(Proposal.Entry entry, Submission last) {
+        var slices = new ArrayList<>(entry.batch().slices());
+        slices.add(last.slice());
+        var admissions = new ArrayList<>(entry.admissions());
+        admissions.add(last.admission());
+        return new Proposal.Entry(entry.view(), withSlices(entry.batch(), slices), admissions);
     }
 
     /** A batch that is just as valid as the model, but has another hash. */
