@@ -1,7 +1,6 @@
 package org.tallystick.consensus;
 
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.Limits;
 
 /**
  * Bounds the uncertified batches that this replica holds on each member's word. A member whose account is full gets no vote for a
@@ -11,24 +10,23 @@ final class Custody {
     /** For a batch that a quorum has committed. */
     static final int NOBODY = -1;
 
-    /** Well above what an honest leader has under way, as it stops at a third of its allowance of rounds. */
-    private static final long MAX_BYTES_PER_MEMBER = 64L * Limits.MIB;
-
     private static final int OVERHEAD_BYTES = 1024;
 
     /** 250 KB a second, which is much less than {@link AbandonedBatches} gets certified. */
     private static final long MICROS_PER_BYTE_WHEN_FULL = 4;
 
+    private final long maxBytesEach;
     private final long[] byMember;
     private final Pacer[] locksWhenFull;
 
-    Custody(int members) {
+    Custody(int members, long maxBytesEach) {
+        this.maxBytesEach = maxBytesEach;
         byMember = new long[members];
         locksWhenFull = Pacer.several(members, MICROS_PER_BYTE_WHEN_FULL, 1);
     }
 
     boolean hasRoomFor(int member) {
-        return byMember[member] < MAX_BYTES_PER_MEMBER;
+        return byMember[member] < maxBytesEach;
     }
 
     /**

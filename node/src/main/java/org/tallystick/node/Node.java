@@ -39,6 +39,7 @@ import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.upkeep.PublisherIdGauges;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.Scrubber;
+import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.upkeep.SpaceWatch;
 import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
@@ -52,7 +53,6 @@ import org.tallystick.serving.Serving;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Keeping;
 import org.tallystick.storage.Store;
-import org.tallystick.storage.StoreOptions;
 import org.tallystick.transport.Identity;
 import org.tallystick.transport.Listener;
 import org.tallystick.transport.Transport;
@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
                 DataFolder.open(
                         config.dataFolder(),
                         seat,
-                        StoreOptions.DEFAULT.with(Keeping.onDisk(config.diskMibPerSecond())),
+                        wiring.storeSizes().with(Keeping.onDisk(config.diskMibPerSecond())),
                         wiring::disk,
                         LOG::info),
                 Store::close);
@@ -168,6 +168,7 @@ public final class Node implements AutoCloseable {
         new PublisherIdGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
         new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
+        new ShareGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
         keeper.report(watch, replicaThread.newInbox(), statistics);
         var scrubber = new Scrubber(
                 seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);

@@ -148,7 +148,7 @@ public record Receipt(
         check(
                 charter != null
                         || proof.batch().header().group() < roster.groups().size(),
-                "the receipt's group is not in the roster, and has no charter");
+                "there is no such group");
         (charter == null ? verifier : verifier.with(charter)).verify(proof);
         AppId app = header.publisher().app();
         check(app.member() < roster.members().size(), "the publisher's member is not in the roster");

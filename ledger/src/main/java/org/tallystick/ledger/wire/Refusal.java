@@ -19,6 +19,8 @@ public enum Refusal {
     FORBIDDEN,
     /** The app, or its member's apps together, have used up their agreed rate. Send it again shortly. */
     THROTTLED,
+    /** The member's apps have filled their share of the disks. There is room again once some of their records are trimmed. */
+    OVER_DISK_SHARE,
     /** By the node's clock the publisher ID has expired, or expires too far ahead. */
     ID_EXPIRED
 }

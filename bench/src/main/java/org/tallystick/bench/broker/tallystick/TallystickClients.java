@@ -22,6 +22,7 @@ import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.PublisherRules;
@@ -61,8 +62,8 @@ final class TallystickClients implements Clients {
     @Override
     public void createTopics() throws IOException, InterruptedException {
         // One member owns as many as its limits allow, and then the next.
-        long maxPartitions =
-                Limit.PARTITIONS.atFounding() * exchange.roster().groups().size();
+        long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
+                * exchange.roster().groups().size();
         var share = new ArrayList<TopicSpec>();
         int member = 0;
         long sharePartitions = 0;
