@@ -34,6 +34,8 @@ final class Backlog {
 
     /** True until its first slice is certified. The later ones were partly under way before their turn. */
     boolean isFresh = true;
+    /** True if the first was not next in line when last looked at. The leader is not to blame for that part of the wait. */
+    boolean wasHeldBack;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Context.NEVER;
     /** When it was last shown to the other replicas for being late. */
@@ -45,6 +47,7 @@ final class Backlog {
 
     void restartTimer(long now) {
         since = now;
+        wasHeldBack = false;
         resentAt = Context.NEVER;
         pushedAt = Context.NEVER;
     }

@@ -122,16 +122,23 @@ final class Deadlines {
                 partition.markChanged();
             } else if (requests.isOverItsRate(partition, backlog)) {
                 backlog.restartTimer(context.now);
-            } else if (requests.isNext(partition, backlog.first())) {
+            } else if (!requests.isNext(partition, backlog.first())) {
+                backlog.wasHeldBack = true;
+                if (waited >= 2 * allowed && !isStuck(partition)) {
+                    requests.giveUp(partition, backlog);
+                    backlogs.remove();
+                    partition.markChanged();
+                }
+            } else if (backlog.wasHeldBack) {
+                // An app can choose the moment at which a budget or a clock lets its slice pass, and the leader may not
+                // have it.
+                backlog.restartTimer(context.now);
+            } else {
                 chase(partition, backlog, waited, allowed);
                 // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
                 isOverdue = isOverdue
                         || isLeaderDown
                         || (waited >= 2 * allowed && backlog.first().slice().provesSigned());
-            } else if (waited >= 2 * allowed && !isStuck(partition)) {
-                requests.giveUp(partition, backlog);
-                backlogs.remove();
-                partition.markChanged();
             }
         }
         if (partition.hasUnfinishedBatches()) {

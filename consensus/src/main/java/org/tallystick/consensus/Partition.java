@@ -59,7 +59,7 @@ final class Partition {
     /** True if a slot has been closed, or the certified head has moved, since its slots were last looked at. */
     boolean hasFinishedSlots;
 
-    /** The chain's {@link Chain#rewinds} when this leader last proposed all that it could, or -1 if a slice has come since. */
+    /** The chain's {@link Chain#rewinds} when this leader last proposed all that it could, or -1 if a slice has come since or was held back. */
     long drainedAt = -1;
 
     // Whether it is on each of the replica's work lists.

@@ -188,6 +188,7 @@ final class Proposer {
         requests.dropOverDiskShare(partition);
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
+        boolean isAnyHeldBack = false;
         Sequences sequences = partition.chain.sequences();
         Predicate<Slice> fitsShares = partitions.governanceSharesFor(partition, context.wallMillis);
         long governanceHeight = governanceHeightFor(partition);
@@ -201,6 +202,7 @@ final class Proposer {
                 if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
                         || !fitsShares.test(next.submission().slice())
                         || !trial.admit(next.header())) {
+                    isAnyHeldBack = true;
                     break;
                 }
                 bytes += next.submission().sizeBytes();
@@ -216,7 +218,8 @@ final class Proposer {
                 state = SequenceState.after(next.header());
             }
         }
-        partition.drainedAt = partition.chain.rewinds();
+        // A checkpoint may make room for a slice that has been held back, and followers then expect it to be logged.
+        partition.drainedAt = isAnyHeldBack ? -1 : partition.chain.rewinds();
         return chosen;
     }
 

@@ -118,6 +118,7 @@ final class Requests {
         } else if (isNext) {
             backlog.restartTimer(context.now);
         }
+        backlog.wasHeldBack |= !isNext && backlog.byFirstSequence.isEmpty();
         backlog.byFirstSequence.put(header.firstSequence(), request);
         allowances.take(request);
         partition.drainedAt = -1;

@@ -11,10 +11,12 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.AppId;
@@ -60,6 +62,42 @@ class PublisherLimitsTest {
         group.runFor(10 * SECOND);
 
         assertThat(honest.height(partition)).isZero();
+        assertThat(honest.replica.status().leaderChanges()).isZero();
+    }
+
+    /** Each slice is of no concern to the leader for so long, and is then suddenly one that it should have logged. */
+    @Test
+    void slicesThatWaitAtFollowersUntilTheirIdsAreValidForEveryLeaderGetNobodyBlamed() {
+        group.createPartitions(4);
+        long margin = 2 * Tuning.DEFAULT.clockToleranceMillis();
+        long edge = group.wallMillis() + Limits.MAX_PUBLISHER_ID_LIFE_MILLIS - margin;
+
+        for (int millis = 0; millis < 3_000; millis += 10) {
+            var relay = new Relay(group.expiringSlice(LIAR, 2, edge + millis), true);
+            List.of(0, 3).forEach(member -> group.hosts.get(LIAR).deliver(member, relay));
+        }
+        group.runFor(10 * SECOND);
+
+        assertThat(honest.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderTakesUpASliceThatHadNoRoomOnceACheckpointHasMadeSome() {
+        group.createPartitions(4);
+        group.enact(new SetPublisherBudget("topic", 4));
+        MemoryGroup.Host liar = group.hosts.get(LIAR);
+        long expiresAt = group.wallMillis() + 10_000;
+        liar.submit(group.expiringSlice(LIAR, 2, expiresAt));
+        group.runUntil(() -> honest.height(2) == 2);
+        long removedAt = honest.log.get(2).getLast().last().header().timeMillis() + RowRemoval.GRACE_MILLIS;
+        group.runFor(50 * SECOND);
+        group.runUntil(() -> group.wallMillis() >= removedAt - 200);
+
+        // There is room for either of the two, and soon for both.
+        liar.broadcast(new Relay(group.firstSlices(LIAR, 2, IntStream.of(1, 2), new byte[1]), true));
+        group.runFor(10 * SECOND);
+
+        assertThat(honest.height(2)).as("three slices and two checkpoints").isEqualTo(5);
         assertThat(honest.replica.status().leaderChanges()).isZero();
     }
 
