@@ -1,4 +1,7 @@
 package org.tallystick.cli;
+import org.tallystick.client.offline.Verdict;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.proof.PlacementProof;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -62,21 +65,23 @@ final class ExportCommand implements Callable<Integer> {
                 throw new CommandException(
                         "The topic has " + found.partitionCount() + " partitions. Choose one with --partition.");
             }
-            var log = AuditedLog.of(found, Objects.requireNonNullElse(partition, 0));
-            ChainAudit.Extent extent = export(client, log, first, last + 1);
-            System.out.println("Wrote " + out + ", from " + log.name() + ".\n" + Verdicts.describe(extent));
+            int index = Objects.requireNonNullElse(partition, 0);
+            var log = AuditedLog.of(found, index);
+            PlacementProof placement = client.placementOf(new TopicPartition(topic, index)).join();
+            ChainAudit.Extent extent = export(client, log, placement, first, last + 1);
+            System.out.println("Wrote " + out + ", from " + log.name() + ".\n" + Verdicts.describe(new Verdict.OfExport(placement.placement(), extent, extent.isConclusive())));
             return isAllThatWasAsked(extent) ? 0 : 1;
         }
     }
 
-    private ChainAudit.Extent export(TallyClient client, AuditedLog log, long first, long end)
+    private ChainAudit.Extent export(TallyClient client, AuditedLog log, PlacementProof placement, long first, long end)
             throws IOException, InterruptedException {
         var report = new AuditReport();
         ChainAudit.Extent extent = null;
         OutputStream file = Files.newOutputStream(out, StandardOpenOption.CREATE_NEW);
         try (var buffered = new BufferedOutputStream(file);
                 var _ = new ProgressBar("Exporting", report::fractionDone)) {
-            extent = client.auditor().export(log, first, end, buffered, report);
+            extent = client.auditor().export(log, placement, first, end, buffered, report);
         } finally {
             report.summary().problems().forEach(problem -> System.err.println(Text.printable(problem)));
             if (extent == null) {

@@ -147,12 +147,12 @@ final class PublishCommand implements Callable<Integer> {
                 + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
     }
 
-    private void save(Receipt receipt, Topic topic) throws IOException {
+    private void save(Receipt receipt) throws IOException {
         if (receipts != null) {
             // A topic's name may be as long as a file's.
             String name = topicName.substring(0, Math.min(topicName.length(), 200));
-            int index = receipt.partitionId() - topic.firstPartition();
-            Files.write(receipts.resolve(name + "-" + index + "-" + receipt.offset() + ".receipt"), receipt.encode());
+            
+            Files.write(receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"), receipt.encode());
         }
     }
 }

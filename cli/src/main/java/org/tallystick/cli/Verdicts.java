@@ -1,4 +1,6 @@
 package org.tallystick.cli;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.governance.Placement;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,12 +36,21 @@ final class Verdicts {
 
     /** Returns true if the file is valid. */
     static boolean print(Path file, Roster roster) {
+        return print(file, roster, false);
+    }
+
+    /** @param asJson one object on one line, with the fields that docs/protocol.md gives */
+    static boolean print(Path file, Roster roster, boolean asJson) {
         Verdict verdict;
         try {
             verdict = check(file, roster);
         } catch (IOException e) {
             System.err.println("tally: " + file + " cannot be read: " + CommandException.describe(e));
             return false;
+        }
+        if (asJson) {
+            System.out.println(verdict.toJson());
+            return !(verdict instanceof Verdict.Invalid);
         }
         String valid = "VALID  " + file + "\n";
         System.out.println(
@@ -50,7 +61,7 @@ final class Verdicts {
                                 + describe(of.receipt(), of.roster())
                                 + caveat(of.isConclusive())
                                 + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
-                    case Verdict.OfExport of -> valid + describe(of.extent());
+                    case Verdict.OfExport of -> valid + describe(of);
                     case Verdict.OfEvidence of -> valid + describe(of.found());
                 });
         if (verdict instanceof Verdict.Invalid) {
@@ -74,21 +85,26 @@ final class Verdicts {
         return isConclusive ? "" : "\n  " + RETIRED_KEYS;
     }
 
-    static String describe(ChainAudit.Extent extent) {
+    static String describe(Verdict.OfExport export) {
+ChainAudit.Extent extent = export.extent();
         BatchHeader first = extent.first();
         ChainHead last = extent.last();
         String offsets =
                 extent.records() == 0 ? "" : ", at offsets " + first.firstOffset() + " to " + (last.nextOffset() - 1);
         return String.join(
                         "\n",
-                        "  export of     " + Text.count(extent.records(), "message") + offsets + " of partition ID "
-                                + last.partition(),
+                        "  export of     " + Text.count(extent.records(), "message") + offsets,
+ topicLine(export.placement(), last.partition()),
                         "  logged        " + Instant.ofEpochMilli(first.timeMillis()) + " to "
                                 + Instant.ofEpochMilli(last.timeMillis()),
                         "  heights       " + first.height() + " to " + last.height() + ", with none missing",
                         "  chain hash    " + last.hash())
                 + (extent.unsignedRecords() == 0 ? "" : "\n  " + unsigned(extent.unsignedRecords()))
-                + caveat(extent.isConclusive());
+                + caveat(export.isConclusive());
+    }
+
+    private static String topicLine(Placement placement, int partition) {
+        return "  topic         " + placement.topic() + ", partition " + placement.indexOf(partition) + ", in group " + placement.groupOf(partition);
     }
 
     static String unsigned(long records) {
@@ -117,23 +133,27 @@ final class Verdicts {
     }
 
     private static String describe(Receipt receipt, Roster roster) {
-        // Seats may have changed hands since.
-        List<Member> then =
-                roster.lineage().membersIn(receipt.proof().batch().header().epoch());
+        
         AppId app = receipt.publisher().app();
         return String.join(
                 "\n",
                 "  message       " + valueOf(receipt),
-                "  publisher     " + then.get(app.member()).name() + "/" + app.name() + ", instance "
+                topicLine(receipt.provenance().placement(), receipt.partitionId()),
+"  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
                         + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
-                "  logged at     offset " + receipt.offset() + " of partition ID " + receipt.partitionId() + " in "
+                "  logged at     offset " + receipt.offset() + " in "
                         + roster.name() + ", " + Instant.ofEpochMilli(receipt.timeMillis()),
                 "  chain hash    " + receipt.chainHash(),
                 "  certified by  "
-                        + receipt.signers().stream()
-                                .sorted()
-                                .map(signer -> then.get(signer).name())
-                                .collect(Collectors.joining(", ")));
+                        + signersOf(receipt, roster));
+    }
+
+    private static String signersOf(Receipt verified, Roster roster) {
+        try {
+            return String.join(", ", verified.signerNames(roster));
+        } catch (InvalidProofException e) {
+            throw new IllegalStateException("A receipt that was valid no longer is", e);
+        }
     }
 
     private static String valueOf(Receipt receipt) {

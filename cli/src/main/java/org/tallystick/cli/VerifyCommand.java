@@ -21,12 +21,15 @@ final class VerifyCommand implements Callable<Integer> {
             description = "The exchange's roster.json. It is all that the check trusts, so use your own copy.")
     private Path rosterFile = Path.of("");
 
+    @Option(names = "--json", description = "Print each verdict as one JSON object on one line.")
+    private boolean asJson;
+
     @Override
     public Integer call() {
         Roster roster = RosterFile.read(rosterFile);
         int failures = 0;
         for (Path file : files) {
-            failures += Verdicts.print(file, roster) ? 0 : 1;
+            failures += Verdicts.print(file, roster, asJson) ? 0 : 1;
         }
         return failures == 0 ? 0 : 1;
     }

@@ -1,4 +1,5 @@
 package org.tallystick.client;
+import org.tallystick.ledger.proof.PlacementProof;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -159,15 +160,15 @@ public final class TallyClient implements AutoCloseable {
                 .batch()
                 .chain()
                 .get(receipt.proof().batch().chain().size() - 1));
-        int id = receipt.partitionId();
-        return governance()
-                .read(catalog -> catalog.topicOf(id))
-                .thenApply(found -> found.value()
-                        .orElseThrow(() -> new ClientException(
-                                Failure.NO_SUCH_TOPIC, "No topic has the receipt's partition, " + id + ".")))
-                .thenCompose(topic -> proveExtension(
-                        Position.after(new TopicPartition(topic.name(), id - topic.firstPartition()), certified)))
-                .thenApply(proof -> receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), roster()));
+        return proveExtension(Position.after(receipt.topicPartition(), certified))
+                .thenCombine(
+                        placementOf(receipt.topicPartition()),
+                        (proof, placement) -> receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), placement, roster()));
+    }
+
+    /** Proves to anybody with the roster which topic a partition is of, and which group hosts it. An export needs that. */
+    public CompletableFuture<PlacementProof> placementOf(TopicPartition partition) {
+        return call(() -> driver.engine.queries().placementOf(partition));
     }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */

@@ -158,14 +158,14 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once. */
+    /** Null if none is due by that time. One is due at once if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, Retention inForce, long epochBeganAt) {
+    Checkpoint checkpointAt(long timeMillis, Retention inForce, long dueSince) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
-        return atTip.checkpointedUnder() >= epochBeganAt && timeMillis < atTip.checkpointDueAtMillis(inForce)
+        return atTip.checkpointedUnder() >= dueSince && timeMillis < atTip.checkpointDueAtMillis(inForce)
                 ? null
                 : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
     }

@@ -31,13 +31,14 @@ final class Checkpoints {
         this.viewChanges = viewChanges;
     }
 
-    private static boolean isSealDue(Context context, Partition partition, long governanceHeight) {
-        return !partition.isSealed() && context.epochs.sealHeight() <= governanceHeight;
+    /** True if the governance log calls for a checkpoint, whatever the time: a seal, or one that states new topics. */
+    private static boolean isCalledFor(Context context, Partition partition, long governanceHeight) {
+        return (!partition.isSealed() && context.epochs.sealHeight() <= governanceHeight) || partition.hasUnstatedPlacements(governanceHeight);
     }
 
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return (context.wallMillis >= chain.checkpointDueAtMillis() || isSealDue(context, partition, governanceHeight))
+        return (context.wallMillis >= chain.checkpointDueAtMillis() || isCalledFor(context, partition, governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
@@ -52,7 +53,7 @@ final class Checkpoints {
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
                 && Objects.requireNonNull(batch.checkpoint())
-                        .equals(partition.chain.checkpointAt(time, retention, context.epochs.beginningAt(height)));
+                        .equals(partition.checkpointAt(time, height));
     }
 
     void tick() {
@@ -60,7 +61,7 @@ final class Checkpoints {
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
-            if ((context.wallMillis < partition.chain.checkpointDueAtMillis() && !awaitsSeal(partition))
+            if ((context.wallMillis < partition.chain.checkpointDueAtMillis() && !isCalledFor(partition))
                     || peers.standing() != Standing.CURRENT
                     || catchUp.isBehind(partition)) {
                 partition.timers.checkpointDueSince = Context.NEVER;
@@ -70,8 +71,8 @@ final class Checkpoints {
         }
     }
 
-    private boolean awaitsSeal(Partition partition) {
-        return isSealDue(context, partition, partitions.governanceHeightToPropose());
+    private boolean isCalledFor(Partition partition) {
+        return isCalledFor(context, partition, partitions.governanceHeightToPropose());
     }
 
     private void onDue(Partition partition) {
@@ -81,8 +82,8 @@ final class Checkpoints {
         }
         // A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it.
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (awaitsSeal(partition)) {
-            // No clock says when a seal is due, and retired keys count for something until it is made.
+        if (isCalledFor(partition)) {
+            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be used.
             marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, SEAL_MICROS) : 0;
         }
         if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= marginMicros) {

@@ -1,4 +1,6 @@
 package org.tallystick.consensus;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.governance.Placements;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +33,9 @@ final class Partition {
 
     /** Null for the governance log. */
     final @Nullable TopicHistory topic;
+
+    /** What its checkpoints state. Only the governance log has any. */
+    Placements placements = Placements.NONE;
 
     /** True if its topic has ever been closed to some publisher. It spares the others a look at the topic. */
     boolean isRestricted;
@@ -196,6 +201,22 @@ final class Partition {
     boolean isSealed() {
         long sealHeight = context.epochs.sealHeight();
         return sealHeight <= createdAt || sealHeight <= chain.checkpointedUnder();
+    }
+
+    /** True if topics were placed by that governance height that no certified checkpoint states. No receipt can name them yet. */
+    boolean hasUnstatedPlacements(long governanceHeight) {
+        return placements.lastGrowthUpTo(governanceHeight) > chain.checkpointedUnder();
+    }
+
+    /**
+     * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
+     * epoch is due at once, and so is the first after a placement.
+     */
+    @Nullable
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight) {
+        long dueSince = Math.max(context.epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
+        Checkpoint due = chain.checkpointAt(timeMillis, retentionAt(governanceHeight), dueSince);
+        return due == null ? null : placements.stateIn(due, governanceHeight);
     }
 
     boolean maySpeak() {

@@ -41,6 +41,9 @@ final class Partitions {
         var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
         governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
+        if (governance != null) {
+            governance.placements = catalog.placements();
+        }
         if (governance != null && recovered.counter() == 0 && governance.leader() == context.self()) {
             // So that the next start is not taken for the first again.
             context.outbox.raiseCounter(1);

@@ -144,10 +144,7 @@ final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         int epoch = context.epochs.at(governanceHeight);
         Checkpoint checkpoint = Checkpoints.mayPropose(context, partition, governanceHeight)
-                ? partition.chain.checkpointAt(
-                        context.wallMillis,
-                        partition.retentionAt(governanceHeight),
-                        context.epochs.beginningAt(governanceHeight))
+                ? partition.checkpointAt(context.wallMillis, governanceHeight)
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(

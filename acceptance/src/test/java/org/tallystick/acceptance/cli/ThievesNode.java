@@ -77,7 +77,7 @@ final class ThievesNode implements Acceptor, AutoCloseable {
         Records records = Records.of(List.of(record));
         var header = new SliceHeader(new PublisherId(app.credential().app(), 0), partition, 1, 0, 1, records.root());
         Authorship authorship =
-                Authorship.sign(exchange, app.keys().signing(), List.of(header)).getFirst();
+                Authorship.sign(exchange, app.credential(), app.keys().signing(), List.of(header)).getFirst();
         Batch batch = Batch.after(
                 ChainHead.genesis(exchange, partition),
                 0,

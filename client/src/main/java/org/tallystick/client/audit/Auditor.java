@@ -1,4 +1,5 @@
 package org.tallystick.client.audit;
+import org.tallystick.ledger.proof.PlacementProof;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -66,14 +67,15 @@ public final class Auditor {
     /**
      * Writes the batches that hold these offsets, as far as the log has come and has not expired.
      *
+     * @param placement the proof of the log's topic, from {@code TallyClient.placementOf}
      * @param report hears of the members that were passed over
      * @return what the file proves, or null if the log holds none of these offsets and nothing was written
      * @throws ClientException if no member serves it
      */
     public ChainAudit.@Nullable Extent export(
-            AuditedLog log, long fromOffset, long endOffset, OutputStream out, AuditReport report)
+            AuditedLog log, PlacementProof placement, long fromOffset, long endOffset, OutputStream out, AuditReport report)
             throws IOException, InterruptedException {
-        return new Export(this, log, fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
+        return new Export(this, log, placement,  fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {

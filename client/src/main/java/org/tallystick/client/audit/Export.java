@@ -1,4 +1,6 @@
 package org.tallystick.client.audit;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +26,7 @@ import org.tallystick.ledger.wire.ToNode;
 final class Export {
     private final Auditor auditor;
     private final AuditedLog log;
+private final PlacementProof placement;
     private final long fromOffset;
     private final long endOffset;
     private final AuditReport report;
@@ -33,9 +36,10 @@ final class Export {
     /** Of what has been written. */
     private final ChainAudit written;
 
-    Export(Auditor auditor, AuditedLog log, long fromOffset, long endOffset, AuditReport report) {
+    Export(Auditor auditor, AuditedLog log, PlacementProof placement, long fromOffset, long endOffset, AuditReport report) {
         this.auditor = auditor;
         this.log = log;
+this.placement = placement;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
         this.report = report;
@@ -114,7 +118,7 @@ final class Export {
         if (writer == null) {
             Roster roster = auditor.roster();
             epoch = roster.epoch();
-            writer = new ExportWriter(out, Setting.of(roster, log.group()));
+            writer = new ExportWriter(out, Provenance.of(roster, placement, log.partition()));
         }
         if (auditor.roster().epoch() != epoch) {
             throw new ClientException(Failure.TIMED_OUT, "The roster changed during the export. Run it again.");

@@ -232,7 +232,7 @@ final class Lane extends Line.Item<Lane> {
         for (int i = 0; i < flight.messages.size(); i++) {
             Pending message = flight.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            outcomes.acknowledge(message, receipt(message, path, logged.proof()));
+            outcomes.acknowledge(message, path, logged.proof());
         }
         outbox.onLanded(flight, true);
     }
@@ -249,7 +249,7 @@ final class Lane extends Line.Item<Lane> {
             long sequence = flight.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
             if (holder.recordHashes().get(index).equals(own.get(i))) {
-                outcomes.acknowledge(message, receipt(message, tree.path(index), proof));
+                outcomes.acknowledge(message, tree.path(index), proof);
             } else {
                 conflict = new ClientException(
                         Failure.SEQUENCE_CONFLICT,
@@ -387,12 +387,5 @@ final class Lane extends Line.Item<Lane> {
         outbox.onLanded(flight, false);
     }
 
-    private Receipt receipt(Pending message, MerklePath path, SliceProof proof) {
-        return new Receipt(
-                message.record,
-                path,
-                proof,
-                outcomes.roster().charterOf(proof.batch().header().group()),
-                EpochProof.chainOf(outcomes.roster()));
-    }
+    
 }

@@ -1,4 +1,7 @@
 package org.tallystick.client.engine;
+import java.util.Objects;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.PlacementProof;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -76,7 +79,9 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
-        return rangeAt(place, offset).thenApply(range -> {
+        var proven = new CompletableFuture<Topic>();
+        topics.findProven(place.name.topic(), context.requestDeadline(), proven::complete, proven::completeExceptionally);
+        return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
             Batch batch = range.first();
             int index = (int) (offset - batch.header().firstOffset());
             int slice = 0;
@@ -84,12 +89,21 @@ public final class LogQueries {
                 index -= batch.slices().get(slice++).header().count();
             }
             Records records = batch.slices().get(slice).records();
-            return new Receipt(
-                    records.toList().get(index),
-                    new MerkleTree(records.hashes()).path(index),
-                    SliceProof.of(range, 0, slice),
-                    context.roster.charterOf(place.group),
-                    EpochProof.chainOf(context.roster));
+            return topics.receipts.make(records.toList().get(index), new MerkleTree(records.hashes()).path(index), SliceProof.of(range, 0, slice));
+        });
+    }
+
+    /** The proof of the partition's topic and group, under the present keys of group 0. */
+    public CompletableFuture<PlacementProof> placementOf(TopicPartition name) {
+        return in(name, place -> {
+            var proof = new CompletableFuture<PlacementProof>();
+            topics.findProven(
+                    name.topic(),
+                    topics.receipts.lastRekeying(),
+                    context.requestDeadline(),
+                    topic -> proof.complete(Objects.requireNonNull(topics.receipts.proofOf(place.partition))),
+                    proof::completeExceptionally);
+            return proof;
         });
     }
 

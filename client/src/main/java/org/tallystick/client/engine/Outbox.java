@@ -187,11 +187,11 @@ final class Outbox implements Traffic {
     private void sign(List<Flight> fresh) {
         var headers = new ArrayList<SliceHeader>(fresh.size());
         fresh.forEach(flight -> headers.add(flight.header));
-        List<Authorship> shares = Authorship.sign(context.roster.exchange(), signingKey, headers);
+        List<Authorship> shares = Authorship.sign(context.roster.exchange(), credential, signingKey, headers);
         for (int i = 0; i < fresh.size(); i++) {
             Flight flight = fresh.get(i);
             var slice = new Slice(flight.header, shares.get(i), flight.records);
-            flight.submission = new Submission(slice, Admission.of(credential, tagKeys, slice));
+            flight.submission = new Submission(slice, Admission.of( tagKeys, slice));
         }
         signedAtMicros = context.now();
     }

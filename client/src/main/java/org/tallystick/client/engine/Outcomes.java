@@ -1,4 +1,7 @@
 package org.tallystick.client.engine;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.crypto.MerklePath;
 
 import java.time.Duration;
 import java.util.Deque;
@@ -13,6 +16,7 @@ import org.tallystick.ledger.roster.Roster;
 /** Tells the application, once, what became of each of a publisher's messages. */
 final class Outcomes {
     private final Context context;
+private final Receipts receipts;
     private final IntConsumer onReleased;
     private final long timeoutMicros;
     private final Agenda.Alarm expiry;
@@ -23,8 +27,9 @@ final class Outcomes {
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;
 
-    Outcomes(Context context, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
+    Outcomes(Context context, Receipts receipts, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
         this.context = context;
+this.receipts = receipts;
         this.onReleased = onReleased;
         this.timeoutMicros = deliveryTimeout == null ? 0 : Context.microsOf(deliveryTimeout);
         this.expiry = context.agenda.alarm(this::expire);
@@ -47,16 +52,16 @@ final class Outcomes {
         suspectedCause = cause;
     }
 
-    /** For a receipt, which carries what the founding roster lacks. */
-    Roster roster() {
-        return context.roster;
-    }
+    
 
-    void acknowledge(Pending message, Receipt receipt) {
+    void acknowledge(Pending message, MerklePath path, SliceProof proof) {
         suspectedCause = null;
         release(message);
         if (untold.leave(message)) {
-            context.complete(message.receipt, receipt);
+            // The governance log is no topic, so a command gets only its height.
+boolean isCommand = proof.header().partition() == Catalog.GOVERNANCE_PARTITION;
+message.loggedAtHeight = proof.batch().header().height();
+context.complete(message.receipt, isCommand ? null : receipts.make(message.record, path, proof));
         }
     }
 

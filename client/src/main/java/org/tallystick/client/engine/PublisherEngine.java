@@ -60,7 +60,7 @@ public final class PublisherEngine {
         this.compression = options.compression();
         this.session =
                 Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
-        this.outcomes = new Outcomes(context, options.deliveryTimeout(), onReleased);
+        this.outcomes = new Outcomes(context, topics.receipts,  options.deliveryTimeout(), onReleased);
         this.stickyChoice = context.random.nextInt(Integer.MAX_VALUE);
         this.stoppedBy = context.isClosed ? Context.closed() : null;
         context.closers.add(closer);
@@ -85,7 +85,7 @@ public final class PublisherEngine {
             assign(lastTopic, message);
             return message.receipt;
         }
-        Topic topic = topics.known(message.topic);
+        Topic topic = topics.proven(message.topic);
         if (stoppedBy != null) {
             outcomes.fail(message, stoppedBy);
         } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
@@ -97,7 +97,8 @@ public final class PublisherEngine {
         return message.receipt;
     }
 
-    CompletableFuture<Receipt> sendCommand(Encodable command) {
+    /** Completes with the height of the batch that holds it. */
+CompletableFuture<Long> sendCommand(Encodable command) {
         var message = new Pending("", null, null, null, command.encode());
         outcomes.add(message);
         if (stoppedBy != null) {
@@ -105,14 +106,20 @@ public final class PublisherEngine {
         } else {
             outbox(0).add(Catalog.GOVERNANCE_PARTITION, message);
         }
-        return message.receipt;
+        var height = new CompletableFuture<Long>();
+        message.receipt.whenComplete((none, error) -> {
+            if (error == null) {
+                height.complete(message.loggedAtHeight);
+            } else {
+                height.completeExceptionally(error);
+            }
+        });
+        return height;
     }
 
     private Deque<Pending> lookUp(String name) {
         var waiting = new ArrayDeque<Pending>();
-        topics.find(
-                name,
-                ClientEngine.NEVER,
+        topics.findProven(name, ClientEngine.NEVER,
                 topic -> {
                     awaitingTopic.remove(name);
                     for (Pending message; (message = waiting.poll()) != null; ) {

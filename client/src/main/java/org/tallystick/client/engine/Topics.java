@@ -1,4 +1,5 @@
 package org.tallystick.client.engine;
+import org.tallystick.ledger.proof.PlacementProof;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -33,7 +34,11 @@ final class Topics {
     /** How long the group first asked has to itself. */
     private static final long HEAD_START_MICROS = 3 * Agenda.SECONDS;
 
+    /** In place of an epoch, for a look-up that makes no receipts. Reading must not wait for anything but the topic. */
+    private static final int NO_PROOF = -1;
+
     final Denials denials;
+    final Receipts receipts;
 
     private final Context context;
     private final Routes routes;
@@ -47,6 +52,7 @@ final class Topics {
         this.routes = routes;
         this.governance = new GovernanceReader(context, routes.main(GroupTree.ROOT));
         this.denials = new Denials(context, governance);
+this.receipts = new Receipts(context, this);
     }
 
     @Nullable
@@ -54,14 +60,39 @@ final class Topics {
         return used.get(name);
     }
 
+    /** Null unless receipts can be made for it. */
+    @Nullable
+    Topic proven(String name) {
+        return known(name, 0);
+    }
+
+    private @Nullable Topic known(String name, int proofEpoch) {
+        Topic topic = used.get(name);
+        if (topic == null || proofEpoch == NO_PROOF) {
+            return topic;
+        }
+        PlacementProof proof = receipts.proofOf(topic.firstPartition());
+        return proof != null && proof.epoch() >= proofEpoch ? topic : null;
+    }
+
     /** Calls back at the end of a turn, never from within this call. */
     void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        Topic known = used.get(name);
+        findProven(name, NO_PROOF, deadlineMicros, found, failed);
+    }
+
+    /** Like {@link #find}, and also waits for the checkpoint that receipts need in order to name the topic. */
+    void findProven(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        findProven(name, 0, deadlineMicros, found, failed);
+    }
+
+    /** @param proofEpoch the earliest that the checkpoint may be of */
+    void findProven(String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        Topic known = known(name, proofEpoch);
         if (known != null) {
             context.agenda.later(() -> found.accept(known));
             return;
         }
-        var search = new Search(name, deadlineMicros, found, failed);
+        var search = new Search(name, proofEpoch, deadlineMicros, found, failed);
         if (context.roster.groups().size() == 1) {
             search.askRoot();
         } else {
@@ -72,6 +103,7 @@ final class Topics {
     /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
     private final class Search {
         private final String name;
+private final int proofEpoch;
         private final long deadlineMicros;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
@@ -79,8 +111,9 @@ final class Topics {
         private boolean hasAskedRoot;
         private boolean isOver;
 
-        Search(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        Search(String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
             this.name = name;
+this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
             this.found = found;
             this.failed = failed;
@@ -93,7 +126,9 @@ final class Topics {
                             this::isAnsweredBy,
                             Assurance.ONE_MEMBER,
                             deadlineMicros,
-                            (catalog, isConfirmed) -> catalog.topic(name).ifPresentOrElse(this::succeed, this::askBoth),
+                            (catalog, isConfirmed) -> {
+ if (!conclude(catalog)) { askBoth(); }
+},
                             this::fail);
         }
 
@@ -106,7 +141,7 @@ final class Topics {
                                 this::isAnsweredBy,
                                 Assurance.NONE,
                                 deadlineMicros,
-                                (catalog, isConfirmed) -> catalog.topic(name).ifPresent(this::succeed),
+                                (catalog, isConfirmed) -> conclude(catalog),
                                 this::fail);
             }
         }
@@ -114,24 +149,39 @@ final class Topics {
         void askRoot() {
             if (!hasAskedRoot) {
                 hasAskedRoot = true;
-                governance.await(
-                        this::isAnsweredBy,
-                        Assurance.QUORUM,
-                        deadlineMicros,
-                        (catalog, isConfirmed) ->
-                                catalog.topic(name).ifPresentOrElse(this::succeed, () -> fail(missing(name, catalog))),
-                        this::fail);
+                askRoot(Assurance.QUORUM);
             }
+        }
+
+        private void askRoot(Assurance assurance) {
+            governance.await(
+                    this::isAnsweredBy,
+                    assurance,
+                    deadlineMicros,
+                    (catalog, isConfirmed) -> {
+                        if (catalog.topic(name).isEmpty()) {
+                            fail(missing(name, catalog));
+                        } else if (!conclude(catalog)) {
+                            // The topic exists, so its checkpoint is due.
+                            askRoot(Assurance.NONE);
+                        }
+                    },
+                    this::fail);
         }
 
         private boolean isAnsweredBy(Catalog catalog) {
-            return isOver || catalog.topic(name).isPresent();
+            return isOver
+                    || catalog.topic(name)
+                            .filter(topic -> proofEpoch == NO_PROOF || catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            .isPresent();
         }
 
-        private void succeed(Topic topic) {
-            if (end()) {
-                found.accept(use(topic));
+        /** Returns false if the look-up goes on. */
+        private boolean conclude(Catalog catalog) {
+            if (isAnsweredBy(catalog) && end()) {
+                found.accept(use(catalog.topic(name).orElseThrow(), catalog));
             }
+            return isOver;
         }
 
         private void fail(ClientException error) {
@@ -158,7 +208,8 @@ final class Topics {
         return follower;
     }
 
-    private Topic use(Topic topic) {
+    private Topic use(Topic topic, Catalog catalog) {
+receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
         context.learn(topic);
         return topic;
@@ -208,7 +259,7 @@ final class Topics {
                 (catalog, isConfirmed) -> {
                     Topic topic = catalog.topic(command.name()).orElse(null);
                     if (topic != null) {
-                        result.complete(new TopicCreation(use(topic), true));
+                        reportOnceProven(new TopicCreation(topic, true), result);
                     } else if (objectionTo(command, catalog) == null) {
                         publish(command, result);
                     } else if (assurance == Assurance.QUORUM) {
@@ -219,6 +270,11 @@ final class Topics {
                     }
                 },
                 result::completeExceptionally);
+    }
+
+    /** From then on, publishing to the topic needs nothing more of group 0. */
+    private void reportOnceProven(TopicCreation creation, CompletableFuture<TopicCreation> result) {
+        new Search(creation.topic().name(), 0, context.requestDeadline(), topic -> result.complete(creation), result::completeExceptionally).askRoot();
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
@@ -296,12 +352,12 @@ final class Topics {
                     .withDeliveryTimeout(context.options.requestTimeout());
             commands = new PublisherEngine(context, routes, this, options, bytes -> {});
         }
-        commands.sendCommand(command).whenComplete((receipt, error) -> {
+        commands.sendCommand(command).whenComplete((height, error) -> {
             if (error != null) {
                 result.completeExceptionally(error);
                 return;
             }
-            long height = receipt.proof().batch().header().height();
+            
             governance.expect(height);
             governance.await(
                     catalog -> catalog.head().height() >= height,
@@ -321,7 +377,7 @@ final class Topics {
                 boolean isOurs = topic.createdAtHeight() == height
                         && topic.partitionCount() == command.partitionCount()
                         && topic.retention().equals(command.retention());
-                result.complete(new TopicCreation(use(topic), !isOurs));
+                reportOnceProven(new TopicCreation(topic, !isOurs), result);
             }
         });
     }

@@ -1,4 +1,7 @@
 package org.tallystick.client.model;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -31,27 +34,30 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
 /**
- * The proof that one message is in the log. It stands alone: whoever has the roster can {@link #verify} it offline. The
- * publisher hands out only receipts that it has checked; one from {@link #decode} proves nothing until verified.
+ * The proof that one message is in a topic, and of who published it. It stands alone: whoever has the roster can {@link #verify}
+ * it offline. The publisher hands out only receipts that it has checked; one from {@link #decode} proves nothing until verified.
  *
  * @param record the bytes that the log holds
  * @param path from the record to the root in the slice's header
- * @param charter that of the group that certified it, if the founding roster lacks that group
- * @param changes of the roster, as far as the publisher knew them, so that the founding roster is enough to check it
  */
-public record Receipt(
-        byte[] record,
-        MerklePath path,
-        SliceProof proof,
-        @Nullable Charter charter,
-        List<EpochProof> changes) implements Encodable {
+public record Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) implements Encodable {
     private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] MAGIC_WITH_CHARTER = "tallystick-receipt-2\n".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] MAGIC_WITH_CHANGES = "tallystick-receipt-3\n".getBytes(StandardCharsets.US_ASCII);
-    private static final int VERIFY_CACHE_ENTRIES = 1;
 
-    public Receipt(byte[] record, MerklePath path, SliceProof proof) {
-        this(record, path, proof, null, List.of());
+    public TopicPartition topicPartition() {
+        return new TopicPartition(topic(), partition());
+    }
+
+    public String topic() {
+        return provenance.placement().topic();
+    }
+
+    /** The partition's index in the topic. */
+    public int partition() {
+        return provenance.placement().indexOf(partitionId());
+    }
+
+    public int group() {
+        return proof.batch().header().group();
     }
 
     public long offset() {
@@ -66,7 +72,16 @@ public record Receipt(
         return proof.header().publisher();
     }
 
-    /** The exchange-wide ID. The governance log says which topic it belongs to: see {@link Topic#firstPartition}. */
+    /**
+     * The name of the member that issued the publisher's credential. Its seat may have gone to another since.
+     *
+     * @param latest a roster that is no older than the receipt, such as the client's or {@link #latestRoster}
+     */
+    public String publisherMember(Roster latest) {
+        return latest.memberNameAt(proof.batch().header().governanceHeight(), publisher().app().member());
+    }
+
+    /** The exchange-wide ID of its partition. */
     public int partitionId() {
         return proof.header().partition();
     }
@@ -94,15 +109,15 @@ public record Receipt(
 
     /** The later of that roster and the one that the receipt proves. */
     public Roster latestRoster(Roster known) throws InvalidProofException {
-        return EpochProof.extend(known, changes);
+        return EpochProof.extend(known, provenance.setting().changes());
     }
 
     /**
-     * Checks that the publisher signed this record, and that a quorum of its epoch's keys certified it at this offset. They
-     * may have been retired since: see {@link #isConclusive}.
+     * Checks that a member issued the publisher's credential, that the publisher signed this record, and that the group which
+     * hosts this partition of this topic certified it at this offset. The keys may have been retired since: see {@link #isConclusive}.
      */
     public void verify(Roster roster) throws InvalidProofException {
-        verify(new Verifier(latestRoster(roster), new SignatureCache(VERIFY_CACHE_ENTRIES)).trustingRetiredKeys());
+        verifiedBy(roster);
     }
 
     /**
@@ -112,17 +127,22 @@ public record Receipt(
      * @throws InvalidProofException if it does not verify at all
      */
     public boolean isConclusive(Roster roster) throws InvalidProofException {
-        verify(roster);
+        Verifier verifier = verifiedBy(roster);
         try {
-            verify(new Verifier(latestRoster(roster), new SignatureCache(VERIFY_CACHE_ENTRIES)));
-            return true;
+            verifier.verify(proof);
+            return provenance.isConclusive(verifier);
         } catch (InvalidProofException outdated) {
             return false;
         }
     }
 
-    /** The same receipt, tied to a later checkpoint and so to that one's keys. */
-    public Receipt anchoredBy(Anchor anchor, Roster roster) {
+    /** The names of the members whose node keys certify it. A successor may have certified a batch from before its time. */
+    public List<String> signerNames(Roster roster) throws InvalidProofException {
+        return verifiedBy(roster).signersOf(group(), proof.batch().certificate());
+    }
+
+    /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
+    public Receipt anchoredBy(Anchor anchor, PlacementProof placement, Roster roster) {
         CertifiedHeader batch = proof.batch();
         var anchored = new SliceProof(
                 proof.header(),
@@ -130,29 +150,30 @@ public record Receipt(
                 proof.recordsBefore(),
                 proof.path(),
                 new CertifiedHeader(batch.chain(), batch.certificate().with(anchor)));
-        return new Receipt(record, path, anchored, charter, EpochProof.chainOf(roster));
+        return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored);
     }
 
-    private void verify(Verifier verifier) throws InvalidProofException {
-        Roster roster = verifier.roster();
+    /** Returns a verifier that knows every key in it. */
+    private Verifier verifiedBy(Roster known) throws InvalidProofException {
         SliceHeader header = proof.header();
+        BatchHeader batch = proof.batch().header();
         check(
                 path.size() == header.count()
                         && path.rootFrom(Records.hashOf(record)).equals(header.recordsRoot()),
                 "the message is not the one that was logged");
-
-        check(
-                charter == null || charter.number() == proof.batch().header().group(),
-                "the charter is for another group");
-        (charter == null ? verifier : verifier.with(charter)).verify(proof);
-        AppId app = header.publisher().app();
-        check(app.member() < roster.members().size(), "the publisher's member is not in the roster");
+        Verifier verifier = provenance.verify(known, batch);
+        verifier.trustingRetiredKeys().verify(proof);
+        Roster roster = verifier.roster();
         Authorship authorship = proof.authorship();
         check(
-                app.keys()
+                authorship.credential(header).wasValidAt(batch.governanceHeight(), roster, new SignatureCache(1)),
+                "the publisher's credential is not from the member that then held its seat");
+        check(
+                header.publisher().app().keys()
                         .signing()
                         .verifies(authorship.signedMessage(roster.exchange(), header), authorship.signature()),
                 "the publisher's signature is wrong");
+        return verifier;
     }
 
     /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */
@@ -169,33 +190,14 @@ public record Receipt(
     /** Reads what {@link #encode} wrote, without verifying it. */
     public static Receipt decode(byte[] file) {
         return ByteReader.decode(file, in -> {
-            byte[] firstLine = in.raw(MAGIC.length);
-            List<EpochProof> changes = List.of();
-            Charter charter = null;
-            if (Arrays.equals(firstLine, MAGIC_WITH_CHANGES)) {
-                changes = in.list(SeatChange.MAX_EPOCH, EpochProof::read);
-                MalformedException.require(!changes.isEmpty(), "it lists no change of the roster");
-                charter = in.optional(Charter::read);
-            } else if (Arrays.equals(firstLine, MAGIC_WITH_CHARTER)) {
-                charter = Charter.read(in);
-            } else {
-                MalformedException.require(Arrays.equals(firstLine, MAGIC), "its first line is wrong");
-            }
-            return new Receipt(
-                    in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in), charter, changes);
+            MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
+            return new Receipt(Provenance.read(in), in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
         });
     }
 
     @Override
     public void write(ByteWriter out) {
-        if (!changes.isEmpty()) {
-            out.raw(MAGIC_WITH_CHANGES).list(changes).optional(charter);
-        } else if (charter == null) {
-            out.raw(MAGIC);
-        } else {
-            out.raw(MAGIC_WITH_CHARTER).put(charter);
-        }
-        out.bytes(record).put(path).put(proof);
+        out.raw(MAGIC).put(provenance).bytes(record).put(path).put(proof);
     }
 
     @Override
@@ -210,6 +212,6 @@ public record Receipt(
 
     @Override
     public String toString() {
-        return "Receipt for offset " + offset() + " of partition ID " + partitionId() + ", sequence " + sequence();
+        return "Receipt for offset " + offset() + " of " + topicPartition() + ", sequence " + sequence();
     }
 }

@@ -1,4 +1,5 @@
 package org.tallystick.client.offline;
+import org.tallystick.ledger.proof.Provenance;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
@@ -21,7 +22,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /** Checks an export one part at a time, and says where in the file and in the log it first goes wrong. */
 final class ExportReader {
-    private static final int REMEMBERED_REQUESTS = 256;
+    private static final int REMEMBERED_SIGNATURES = 1 << 14;
 
     private final InputStream in;
     private final LongConsumer onProgress;
@@ -30,25 +31,27 @@ final class ExportReader {
     /** Where the thing that is being checked begins in the file. */
     private long subjectAt;
 
-    private String subject = "its list of roster changes and its charter";
+    private String subject = "the proof of its topic and its keys";
 
     ExportReader(InputStream in, LongConsumer onProgress) {
         this.in = in;
         this.onProgress = onProgress;
     }
 
-    ChainAudit.Extent verify(Roster roster) throws IOException, InvalidProofException {
+    Verdict.OfExport verify(Roster roster) throws IOException, InvalidProofException {
         try {
             take(ExportWriter.FIRST_LINE.length());
-            Setting setting = ByteReader.decode(nextPart(), Setting::read);
+            Provenance provenance = ByteReader.decode(nextPart(), Provenance::read);
             subject = "its first batch";
             ChainAudit audit = null;
+boolean isPlacedConclusively = false;
             for (byte[] part = nextPart(); part.length > 0; part = nextPart()) {
                 CertifiedRange range = decode(part);
                 if (audit == null) {
                     Verifier verifier =
-                            setting.verifierFor(roster, range.first().header().group());
-                    audit = new ChainAudit(() -> verifier, new SignatureCache(REMEMBERED_REQUESTS), null);
+                            provenance.verify(roster, range.first().header());
+isPlacedConclusively = provenance.isConclusive(verifier);
+                    audit = new ChainAudit(() -> verifier, new SignatureCache(REMEMBERED_SIGNATURES), null);
                 }
                 add(audit, range, position - part.length);
                 subject = "what follows " + ChainAudit.placeOf(range.last().header());
@@ -58,7 +61,8 @@ final class ExportReader {
                 throw new InvalidProofException("the export is empty");
             }
             check(in.read() < 0, "there are bytes after the export's end, at byte " + position);
-            return Objects.requireNonNull(audit.extent());
+            ChainAudit.Extent extent = Objects.requireNonNull(audit.extent());
+return new Verdict.OfExport(provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
         } catch (MalformedException e) {
             throw new InvalidProofException(
                     "the file is damaged in " + subject + ", from byte " + subjectAt + ": " + e.getMessage());

@@ -1,4 +1,5 @@
 package org.tallystick.client.offline;
+import org.tallystick.ledger.proof.Provenance;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,10 +14,10 @@ public final class ExportWriter {
 
     private final OutputStream out;
 
-    public ExportWriter(OutputStream out, Setting setting) throws IOException {
+    public ExportWriter(OutputStream out, Provenance provenance) throws IOException {
         this.out = out;
         out.write(FIRST_LINE.getBytes(StandardCharsets.US_ASCII));
-        writePart(setting.encode());
+        writePart(provenance.encode());
     }
 
     public void add(CertifiedRange range) throws IOException {

@@ -48,7 +48,7 @@ public final class ProofFiles {
             } else if (start.startsWith(Case.FIRST_LINE)) {
                 return new Verdict.OfEvidence(Case.fromFile(whole(in), roster));
             } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
-                return new Verdict.OfExport(new ExportReader(in, onProgress).verify(roster));
+                return new ExportReader(in, onProgress).verify(roster);
             }
             return new Verdict.Invalid("it does not begin like a receipt, an export or evidence");
         } catch (InvalidProofException e) {

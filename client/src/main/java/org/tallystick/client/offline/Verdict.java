@@ -1,4 +1,5 @@
 package org.tallystick.client.offline;
+import org.tallystick.ledger.governance.Placement;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.LinkedHashMap;
@@ -33,11 +34,12 @@ public sealed interface Verdict {
         public Map<String, Object> fields() {
             PublisherId publisher = receipt.publisher();
             Map<String, Object> fields = valid("receipt", isConclusive, receipt.partitionId());
+            putPlace(fields, receipt.provenance().placement(), receipt.partitionId());
+            fields.put("publisher", inOrder("member", receipt.publisherMember(roster), "app", publisher.app().name()));
             fields.put("offset", Long.toString(receipt.offset()));
             fields.put("timeMillis", Long.toString(receipt.timeMillis()));
             fields.put("chainHash", receipt.chainHash().toString());
-            fields.put("member", publisher.app().member());
-            fields.put("app", publisher.app().name());
+            
             fields.put("instance", publisher.instance());
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
@@ -45,11 +47,13 @@ public sealed interface Verdict {
         }
     }
 
-    record OfExport(ChainAudit.Extent extent) implements Verdict {
+    /** @param isConclusive whether both the placement and the batches are */
+record OfExport(Placement placement, ChainAudit.Extent extent, boolean isConclusive) implements Verdict {
         @Override
         public Map<String, Object> fields() {
             Map<String, Object> fields =
-                    valid("export", extent.isConclusive(), extent.first().partition());
+                    valid("export", isConclusive, extent.first().partition());
+putPlace(fields, placement, extent.first().partition());
             fields.put("firstOffset", Long.toString(extent.first().firstOffset()));
             fields.put("nextOffset", Long.toString(extent.last().nextOffset()));
             fields.put("firstHeight", Long.toString(extent.first().height()));
@@ -83,8 +87,14 @@ public sealed interface Verdict {
     private static Map<String, Object> valid(String kind, boolean isConclusive, int partition) {
         Map<String, Object> fields = inOrder("valid", true, "kind", kind);
         fields.put("conclusive", isConclusive);
-        fields.put("partition", partition);
+        fields.put("partitionId", partition);
         return fields;
+    }
+
+    private static void putPlace(Map<String, Object> fields, Placement placement, int partition) {
+        fields.put("topic", placement.topic());
+        fields.put("partition", placement.indexOf(partition));
+        fields.put("group", placement.groupOf(partition));
     }
 
     private static Map<String, Object> inOrder(String name, Object value, String nextName, Object nextValue) {

@@ -1,4 +1,5 @@
 package org.tallystick.consensus.inspect;
+import org.tallystick.ledger.log.Slice;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -87,15 +88,23 @@ final class KnownApps {
 
     /** Null if no authority of its seat ever issued the credential. */
     @Nullable
-    App find(PublisherId publisher, Admission admission) {
-        App app = remembered(publisher, admission);
-        return app != null ? app : check(new Credential(publisher.app(), admission.issuerSignature()));
+    App find(Slice slice) {
+        return find(slice.header().publisher(), slice.issuerSignature());
+    }
+
+    @Nullable
+    App find(PublisherId publisher, Signature issuerSignature) {
+        App app = remembered(publisher, issuerSignature);
+        return app != null ? app : check(new Credential(publisher.app(), issuerSignature));
     }
 
     /** Null if finding out would take public-key work. */
     @Nullable
-    App remembered(PublisherId publisher, Admission admission) {
-        Signature issuerSignature = admission.issuerSignature();
+    App remembered(Slice slice) {
+        return remembered(slice.header().publisher(), slice.issuerSignature());
+    }
+
+    private @Nullable App remembered(PublisherId publisher, Signature issuerSignature) {
         int slot = publisher.hashCode() & (RECENT_PUBLISHERS - 1);
         // Two places for each, or a few busy publishers would keep pushing each other out.
         for (int way = 0; way < 2; way++) {

@@ -78,7 +78,7 @@ final class Publishers {
         int epoch = rosters.get().epoch();
         Slice slice = submission.slice();
         Admission admission = submission.admission();
-        App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
+        App app = isOversizedCommand(slice) ? null : apps.find(slice);
         if (app == null || apps.isVoid(app)) {
             return Verdict.Declined.NOT_AUTHENTIC;
         }
@@ -110,7 +110,7 @@ final class Publishers {
 
     private boolean tagsSuffice(Relay relay) {
         for (Submission submission : relay.submissions()) {
-            App app = apps.remembered(submission.header().publisher(), submission.admission());
+            App app = apps.remembered(submission.slice());
             if (app == null
                     || apps.isVoid(app)
                     || suspects(app.issuer)
@@ -127,7 +127,7 @@ final class Publishers {
             int count = Math.min(slices.size(), entry.admissions().size());
             for (int i = 0; i < count; i++) {
                 Admission admission = entry.admissions().get(i);
-                App app = apps.remembered(slices.get(i).header().publisher(), admission);
+                App app = apps.remembered(slices.get(i));
                 if (app == null || !countsIn(entry.batch(), app) || !isVouchedByTag(app, slices.get(i), admission)) {
                     return false;
                 }
@@ -146,7 +146,7 @@ final class Publishers {
                 continue;
             }
             Slice slice = submission.slice();
-            App app = appOf(slice, submission.admission());
+            App app = appOf(slice);
             if (apps.isVoid(app)) {
                 continue;
             }
@@ -167,7 +167,7 @@ final class Publishers {
         for (int i = 0; i < slices.size(); i++) {
             Slice slice = slices.get(i);
             Admission admission = entry.admissions().get(i);
-            App app = appOf(slice, admission);
+            App app = appOf(slice);
             if (!countsIn(entry.batch(), app)
                     || (!isVouchedByTag(app, slice, admission) && !isSignedOrDoubt(app, slice, admission, result))) {
                 return false;
@@ -189,7 +189,7 @@ final class Publishers {
      * doing. Its member can issue any number of apps, so the suspicion falls on all of them.
      */
     boolean provesMalice(Doubt doubt) throws InvalidProofException {
-        App app = apps.find(doubt.header().publisher(), doubt.admission());
+        App app = apps.find(doubt.header().publisher(), doubt.authorship().issuerSignature());
         if (app == null) {
             throw new InvalidProofException("a doubted slice has no valid credential");
         }
@@ -203,12 +203,12 @@ final class Publishers {
     }
 
     boolean isIssuedAfter(int epoch, Submission submission) {
-        App app = apps.find(submission.header().publisher(), submission.admission());
+        App app = apps.find(submission.slice());
         return app == null || app.firstEpoch > epoch;
     }
 
     boolean isVoid(Submission submission) {
-        App app = apps.find(submission.header().publisher(), submission.admission());
+        App app = apps.find(submission.slice());
         return app == null || apps.isVoid(app);
     }
 
@@ -218,7 +218,7 @@ final class Publishers {
         if (!trySpend(lateChecksByIssuer[header.publisher().app().member()])) {
             return false;
         }
-        App app = apps.find(header.publisher(), submission.admission());
+        App app = apps.find(submission.slice());
         return app != null && isSigned(app, header, submission.slice().authorship());
     }
 
@@ -232,8 +232,8 @@ final class Publishers {
     }
 
     /** Every honest member judges a credential alike, so none passes on a slice that fails here. */
-    private App appOf(Slice slice, Admission admission) throws InvalidProofException {
-        App app = isOversizedCommand(slice) ? null : apps.find(slice.header().publisher(), admission);
+    private App appOf(Slice slice) throws InvalidProofException {
+        App app = isOversizedCommand(slice) ? null : apps.find(slice);
         if (app == null) {
             throw new InvalidProofException("no credential entitles anyone to a slice");
         }

@@ -1,4 +1,5 @@
 package org.tallystick.ledger.audit;
+import org.tallystick.ledger.roster.Credential;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,11 @@ public final class ChainAudit {
         boolean isConclusive = verifyCertificate(verifier, range);
         for (Batch batch : range.batches()) {
             for (Slice slice : batch.slices()) {
+                // An app can log a bad signature under good tags, but no honest replica lets a bad credential in.
+                Credential credential = slice.authorship().credential(slice.header());
+                if (!credential.wasValidAt(batch.header().governanceHeight(), verifier.roster(), requests)) {
+                    throw new InvalidProofException(placeOf(batch.header()) + " holds a record of an app whose credential is not from the member that then held its seat");
+                }
                 unsigned +=
                         isSigned(slice, verifier.roster()) ? 0 : slice.header().count();
             }
@@ -94,8 +100,7 @@ public final class ChainAudit {
     private boolean isSigned(Slice slice, Roster roster) {
         AppId app = slice.header().publisher().app();
         Authorship authorship = slice.authorship();
-        return app.member() < roster.members().size()
-                && requests.verifies(
+        return requests.verifies(
                         app.keys().signing(),
                         authorship.signedMessage(roster.exchange(), slice.header()),
                         authorship.signature());

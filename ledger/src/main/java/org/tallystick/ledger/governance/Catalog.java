@@ -173,6 +173,10 @@ public final class Catalog {
         return revocations;
     }
 
+    public Placements placements() {
+        return topics.placements;
+    }
+
     public Decisions decisions() {
         return decisions;
     }

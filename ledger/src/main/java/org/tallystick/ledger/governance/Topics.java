@@ -27,7 +27,8 @@ final class Topics {
     private final Map<String, TopicHistory> byName = new HashMap<>();
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new TreeMap<>();
     private final Map<String, Holdings> holdings = new HashMap<>();
-    private int[] partitionsByGroup = {};
+    final Placements placements = new Placements();
+private int[] partitionsByGroup = {};
     private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
 
     void setGroupCount(int groups) {
@@ -59,6 +60,7 @@ final class Topics {
         byFirstPartition.put(topic.firstPartition(), history);
         topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
         nextPartition += topic.partitionCount();
+placements.add(Placement.of(topic), topic.createdAtHeight());
         count(topic, 1);
     }
 

@@ -11,16 +11,16 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 
 /**
- * What a replica needs in order to let a slice in, and nobody needs afterwards: the signature of the publisher's
- * credential, and one tag per member over the slice's digest. Missing or wrong tags only cost a signature check.
+ * What a replica needs in order to let a slice in, and nobody needs afterwards: one tag per member over the
+ * slice's digest. Missing or wrong tags only cost a signature check.
  */
-public record Admission(Signature issuerSignature, byte[] tags) implements Encodable {
-    public static Admission of(Credential credential, List<TagKey> keysByMember, Slice slice) {
+public record Admission(byte[] tags) implements Encodable {
+    public static Admission of(List<TagKey> keysByMember, Slice slice) {
         byte[] tags = new byte[keysByMember.size() * TagKey.TAG_BYTES];
         for (int member = 0; member < keysByMember.size(); member++) {
             keysByMember.get(member).tag(slice.digest(), tags, member * TagKey.TAG_BYTES);
         }
-        return new Admission(credential.issuerSignature(), tags);
+        return new Admission(tags);
     }
 
     public boolean hasValidTag(int member, TagKey key, Digest slice) {
@@ -29,19 +29,19 @@ public record Admission(Signature issuerSignature, byte[] tags) implements Encod
     }
 
     public Admission withoutTags() {
-        return new Admission(issuerSignature, new byte[0]);
+        return new Admission(new byte[0]);
     }
 
     public int sizeBytes() {
-        return Signature.BYTES + 4 + tags.length;
+        return 4 + tags.length;
     }
 
     public static Admission read(ByteReader in) {
-        return new Admission(Signature.read(in), in.bytes(Group.MAX_SIZE * TagKey.TAG_BYTES));
+        return new Admission( in.bytes(Group.MAX_SIZE * TagKey.TAG_BYTES));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(issuerSignature).bytes(tags);
+        out.bytes(tags);
     }
 }

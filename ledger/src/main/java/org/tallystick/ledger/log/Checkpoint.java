@@ -1,4 +1,5 @@
 package org.tallystick.ledger.log;
+import org.tallystick.ledger.crypto.Accumulator;
 
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -12,9 +13,15 @@ import org.tallystick.ledger.crypto.Sha256;
  * @param here the log up to the batch before this one
  * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
  * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
+ * @param placementsRoot of the tree of all {@code placements} at the batch's governance height. Only the governance log's checkpoints state any
  */
-public record Checkpoint(Snapshot here, Snapshot start, Retention retention) implements Encodable {
-    public static final int BYTES = 2 * Snapshot.BYTES + 2 * Long.BYTES;
+public record Checkpoint(Snapshot here, Snapshot start, Retention retention, int placements, Digest placementsRoot) implements Encodable {
+    public static final int BYTES = 2 * Snapshot.BYTES + 2 * Long.BYTES + Integer.BYTES + Digest.BYTES;
+
+    /** One that states no placements. */
+    public Checkpoint(Snapshot here, Snapshot start, Retention retention) {
+        this(here, start, retention, 0, Accumulator.EMPTY_ROOT);
+    }
 
     /** Stands in the batch's header where the root of its slices would. */
     public Digest hash() {
@@ -22,11 +29,11 @@ public record Checkpoint(Snapshot here, Snapshot start, Retention retention) imp
     }
 
     public static Checkpoint read(ByteReader in) {
-        return new Checkpoint(Snapshot.read(in), Snapshot.read(in), Retention.read(in));
+        return new Checkpoint(Snapshot.read(in), Snapshot.read(in), Retention.read(in), in.u32(), Digest.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(here).put(start).put(retention);
+        out.put(here).put(start).put(retention).u32(placements).put(placementsRoot);
     }
 }

@@ -46,7 +46,7 @@ public final class Slice implements Encodable {
         return new ByteWriter(header.publisher().sizeBytes()
                         + PLACE_BYTES
                         + authorship.path().sizeBytes()
-                        + Signature.BYTES)
+                        + 2 * Signature.BYTES)
                 .put(header.publisher())
                 .u32(header.partition())
                 .i64(header.session())
@@ -69,6 +69,11 @@ public final class Slice implements Encodable {
         return Authorship.read(new ByteReader(lead, authorshipAt(), lead.length - authorshipAt()));
     }
 
+    /** That of its {@link #authorship}, without decoding the rest. */
+    public Signature issuerSignature() {
+        return Signature.read(new ByteReader(lead, lead.length - Signature.BYTES, Signature.BYTES));
+    }
+
     private int authorshipAt() {
         return header.publisher().sizeBytes() + PLACE_BYTES;
     }
@@ -77,7 +82,7 @@ public final class Slice implements Encodable {
         return records;
     }
 
-    /** Covers the header, the records and the signature. Tags and batches both commit to it. */
+    /** Covers the header, the records and both signatures. Tags and batches both commit to it. */
     public Digest digest() {
         return digest;
     }

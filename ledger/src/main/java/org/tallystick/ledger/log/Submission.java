@@ -12,7 +12,7 @@ public record Submission(Slice slice, Admission admission) implements Encodable 
     }
 
     public Credential credential() {
-        return new Credential(header().publisher().app(), admission.issuerSignature());
+        return new Credential(header().publisher().app(), slice.issuerSignature());
     }
 
     public int sizeBytes() {

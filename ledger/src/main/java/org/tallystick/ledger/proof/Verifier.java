@@ -1,4 +1,6 @@
 package org.tallystick.ledger.proof;
+import java.util.ArrayList;
+import org.tallystick.ledger.log.Checkpoint;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -27,36 +29,36 @@ import org.tallystick.ledger.roster.Tenure;
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
     /** What the caller knows of where topics are hosted. The roster alone does not say. */
-    public interface Placement {
-        Placement UNKNOWN = (group, partition) -> true;
+    public interface Hosts {
+        Hosts UNKNOWN = (group, partition) -> true;
 
         boolean mayHost(int group, int partition);
     }
 
     private final Roster roster;
-    private final Placement placement;
+    private final Hosts hosts;
     private final ProofCache cache;
     private final @Nullable Charter charter;
     private final Signatures signatures;
     private final boolean trustsRetiredKeys;
 
     public Verifier(Roster roster, ProofCache cache) {
-        this(roster, cache, Placement.UNKNOWN);
+        this(roster, cache, Hosts.UNKNOWN);
     }
 
-    public Verifier(Roster roster, ProofCache cache, Placement placement) {
-        this(roster, cache, placement, null, false);
+    public Verifier(Roster roster, ProofCache cache, Hosts hosts) {
+        this(roster, cache, hosts, null, false);
     }
 
     private Verifier(
             Roster roster,
             ProofCache cache,
-            Placement placement,
+            Hosts hosts,
             @Nullable Charter charter,
             boolean trustsRetiredKeys) {
         this.signatures = new Signatures(roster, cache, charter);
         this.trustsRetiredKeys = trustsRetiredKeys;
-        this.placement = placement;
+        this.hosts = hosts;
         this.charter = charter;
         this.roster = roster;
         this.cache = cache;
@@ -74,7 +76,7 @@ public final class Verifier {
                 added.number() >= roster.groups().size()
                         || roster.firstGroup(added.number()).equals(added.group()),
                 "the charter is not the one by which the group was added");
-        return new Verifier(roster, cache, placement, added, trustsRetiredKeys);
+        return new Verifier(roster, cache, hosts, added, trustsRetiredKeys);
     }
 
     /**
@@ -82,7 +84,7 @@ public final class Verifier {
      * for a proof that was obtained before they could have leaked.
      */
     public Verifier trustingRetiredKeys() {
-        return new Verifier(roster, cache, placement, charter, true);
+        return new Verifier(roster, cache, hosts, charter, true);
     }
 
     public Roster roster() {
@@ -97,6 +99,15 @@ public final class Verifier {
         check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
         return signatures.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
+    }
+
+    /** The names of the members whose keys made the proof's votes, in the order of the votes. */
+    public List<String> signersOf(int group, QuorumProof proof) throws InvalidProofException {
+        var names = new ArrayList<String>();
+        for (int i = 0; i < proof.votes().size(); i++) {
+            names.add(roster.ownerOf(verifyVote(group, proof, i), proof.votes().signer(i)));
+        }
+        return names;
     }
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
@@ -152,6 +163,8 @@ public final class Verifier {
         BatchHeader last = proof.header();
         for (BatchHeader next : proof.chain().subList(1, proof.chain().size())) {
             check(ChainHead.at(last).isFollowedBy(next), "the hash chain is broken");
+// Callers judge the first header's group, and the certificate is checked under the keys of the last one's.
+check(next.group() == last.group(), "the hash chain passes from one group to another");
             last = next;
         }
         verifyCertificate(last, last.hash(), proof.certificate());
@@ -176,6 +189,16 @@ public final class Verifier {
                         && header.slicesRoot().equals(proof.checkpoint().hash()),
                 "the checkpoint is not in the batch");
         verify(proof.batch());
+    }
+
+    public void verify(PlacementProof proof) throws InvalidProofException {
+        Checkpoint checkpoint = proof.checkpoint().checkpoint();
+        check(proof.checkpoint().partition() == Catalog.GOVERNANCE_PARTITION, "the checkpoint is not of the governance log");
+        check(
+                proof.path().size() == checkpoint.placements()
+                        && proof.path().rootFrom(MerkleTree.leafHash(proof.placement())).equals(checkpoint.placementsRoot()),
+                "the placement is not in the checkpoint");
+        verify(proof.checkpoint());
     }
 
     /** Checks that a certified checkpoint extends the chain whose hash at {@code height} is {@code chainHash}. */
@@ -258,7 +281,7 @@ public final class Verifier {
         if (header.partition() == Catalog.GOVERNANCE_PARTITION) {
             check(header.group() == GroupTree.ROOT, "only group 0 orders the governance log");
         } else {
-            check(placement.mayHost(header.group(), header.partition()), "another group hosts the partition");
+            check(hosts.mayHost(header.group(), header.partition()), "another group hosts the partition");
         }
     }
 

@@ -1,4 +1,5 @@
 package org.tallystick.ledger.roster;
+import org.tallystick.ledger.crypto.SignatureCache;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -19,6 +20,16 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
     public boolean isValidIn(Roster roster) {
         VerifyingKey issuer = issuerIn(roster);
         return issuer != null && roster.lineage().issuersOf(app.member()).contains(issuer);
+    }
+
+    /** True if it counted for a batch with this governance height, so that the member which then held the seat has issued it. */
+    public boolean wasValidAt(long governanceHeight, Roster roster, SignatureCache signatures) {
+        if (app.member() >= roster.members().size()) {
+            return false;
+        }
+        byte[] message = Purpose.CREDENTIAL.message(roster.exchange(), app);
+        return roster.lineage().issuersIn(roster.lineage().epochAt(governanceHeight), app.member()).stream()
+                .anyMatch(key -> signatures.verifies(key, message, issuerSignature));
     }
 
     /** The authority key that signed it, which may be one whose credentials are void. Null if its seat never had that key. */
