@@ -39,8 +39,8 @@ public sealed interface Verdict {
             fields.put("offset", Long.toString(receipt.offset()));
             fields.put("timeMillis", Long.toString(receipt.timeMillis()));
             fields.put("chainHash", receipt.chainHash().toString());
-            
-            fields.put("instance", publisher.instance());
+            fields.put("instance", Long.toString(publisher.instance()));
+            fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
             return fields;
