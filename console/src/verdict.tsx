@@ -25,11 +25,12 @@ function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   );
 }
 
-function receiptFacts(verdict: ReceiptVerdict, { record, memberName, signers }: ReceiptContents) {
+function receiptFacts(verdict: ReceiptVerdict, { record, signers }: ReceiptContents) {
   return {
-    Message: <Payload start={record} length={record.length} isCommand={verdict.partition === 0} />,
-    "Published by": `${memberName}/${verdict.app}, as its message ${verdict.sequence}`,
-    "Logged at": `offset ${verdict.offset} of the partition with ID ${verdict.partition}`,
+    Message: <Payload start={record} length={record.length} isCommand={false} />,
+    Topic: verdict.topic,
+    "Published by": `${verdict.publisher.member}/${verdict.publisher.app}, as its message ${verdict.sequence}`,
+    "Logged at": `offset ${verdict.offset} of partition ${verdict.partition}, in group ${verdict.group}`,
     Time: moment(verdict.timeMillis),
     "Signed by": signers.join(", "),
     "Chain hash": <code>{verdict.chainHash}</code>,
@@ -38,8 +39,9 @@ function receiptFacts(verdict: ReceiptVerdict, { record, memberName, signers }: 
 
 function exportFacts(verdict: ExportVerdict) {
   return {
+    Topic: verdict.topic,
     Messages: `${whole(BigInt(verdict.nextOffset) - BigInt(verdict.firstOffset))}, from offset ${verdict.firstOffset}`,
-    Batches: `heights ${verdict.firstHeight} to ${verdict.lastHeight} of the partition with ID ${verdict.partition}`,
+    Batches: `heights ${verdict.firstHeight} to ${verdict.lastHeight} of partition ${verdict.partition}, in group ${verdict.group}`,
     "Chain hash": <code>{verdict.chainHash}</code>,
   };
 }
@@ -48,7 +50,7 @@ function evidenceFacts(verdict: EvidenceVerdict) {
   return {
     Names: verdict.culprits.map(({ name, retired }) => name + (retired ? " (by a retired key)" : "")).join(", "),
     Offence: OFFENCES[verdict.offence],
-    Where: `height ${verdict.height} of the partition with ID ${verdict.partition}, in group ${verdict.group}`,
+    Where: `height ${verdict.height} of the partition with ID ${verdict.partitionId}, in group ${verdict.group}`,
   };
 }
 

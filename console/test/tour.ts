@@ -93,7 +93,7 @@ async function droppedFilesAreVerified(page: Page) {
   const changed = Buffer.from(receipt);
   changed.write("I", changed.indexOf("img"));
   await drop(page, { "true.receipt": receipt, "changed.receipt": changed, foreign: vector("receipts/plain.receipt") });
-  await sees(page, /Valid receipt.*true\.receipt.*customs\/release-desk.*offset 2 /, ".verdict.good");
+  await sees(page, /Valid receipt.*true\.receipt.*Topic.?notices.*customs\/release-desk.*offset 2 /, ".verdict.good");
   await sees(page, HOSTILE_AS_SHOWN, ".verdict.good .payload");
   await sees(page, /Not valid.*changed\.receipt.*not the one that was published/, ".verdict.bad");
   await sees(page, /Not valid.*foreign/, ".verdict.bad");

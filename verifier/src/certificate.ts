@@ -97,6 +97,14 @@ export function checkEntry(roster: Roster, group: number, proof: QuorumProof, en
   return signedUnder;
 }
 
+/** The names of the members whose keys made the votes. A successor may have certified a batch from before its time. */
+export function signersOf(roster: Roster, group: number, proof: QuorumProof): string[] {
+  return proof.entries.map((entry) => {
+    const [tenure] = checkEntry(roster, group, proof, entry, roster.tenures(group, entry.signer));
+    return roster.holder(entry.signer, tenure!.last).name;
+  });
+}
+
 export function isFor(leaf: Leaf, header: Header): boolean {
   return leaf.partition === header.partition && leaf.height === header.height && same(leaf.batchHash, header.hash);
 }
@@ -123,6 +131,10 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
 /** Checks the proof of a first header, and tells whether it is conclusive. */
 export function checkCertifiedHeader(roster: Roster, { headers, certificate }: CertifiedHeader): boolean {
   requireChain(headers);
+  must(
+    headers.every((header) => header.group === headers[0]!.group),
+    "the headers are not of one group",
+  );
   return checkCertificate(roster, headers.at(-1)!, certificate);
 }
 

@@ -133,7 +133,8 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
   must(!certificate.anchor && checkCertificate(roster, header, certificate), "a change is not conclusively certified");
 
   const nodes = new Map(motion.nodes.map(({ group, keys }) => [group, keys]));
-  return roster.withChange({ member: motion.member, holder: motion.holder, nodes, beganAtHeight: header.height });
+  const { member, holder, keepsCredentials } = motion;
+  return roster.withChange({ member, holder, keepsCredentials, nodes, beganAtHeight: header.height });
 }
 
 /** The roster under which a file of this group is checked. */

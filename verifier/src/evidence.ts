@@ -69,7 +69,7 @@ export function checkEvidence(afterFirstLine: Bytes, known: Roster): EvidenceVer
     valid: true,
     kind: "evidence",
     conclusive: culprits.every((culprit) => !culprit.retired),
-    partition: first.leaf.partition,
+    partitionId: first.leaf.partition,
     offence,
     group,
     height: String(first.leaf.height),

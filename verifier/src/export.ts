@@ -1,8 +1,8 @@
 // "Exports" in docs/protocol.md. One part is in memory at a time.
 
 import { checkCertificate, MOST_HEADERS, readQuorumProof } from "./certificate.js";
-import { applySetting, readSetting } from "./changes.js";
 import { type Header, isSignedByItsApp, nextOffset, readBatch, requireChain } from "./log.js";
+import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { MOST_PIECE_BYTES, type Source } from "./source.js";
 import { Domain, H } from "./tree.js";
@@ -24,10 +24,10 @@ function readRange(reader: Reader) {
 }
 
 export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdict {
-  const setting = Reader.whole(nextPiece(afterFirstLine), readSetting);
+  const provenance = Reader.whole(nextPiece(afterFirstLine), readProvenance);
   let range = Reader.whole(nextPiece(afterFirstLine), readRange);
   const first = range.batches[0]!.header;
-  const roster = applySetting(known, setting, first.group);
+  const { roster, place, conclusive: isPlacedConclusively } = checkProvenance(known, provenance, first);
   if (first.height === 1n) {
     const start = H(Domain.chainStart, roster.exchange, u32(first.partition));
     must(same(first.parent, start) && first.firstOffset === 0n, "the first batch does not follow the chain's start");
@@ -45,8 +45,11 @@ export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdic
     requireChain(last ? [last, ...headers] : headers);
     last = headers.at(-1)!;
     conclusive = checkCertificate(roster, last, range.certificate);
-    for (const slice of range.batches.flatMap((batch) => batch.slices)) {
-      if (!isSignedByItsApp(slice, roster.exchange, roster.seats)) unsigned += BigInt(slice.count);
+    for (const { header, slices } of range.batches) {
+      for (const slice of slices) {
+        checkIssued(roster, slice, header);
+        if (!isSignedByItsApp(slice, roster.exchange)) unsigned += BigInt(slice.count);
+      }
     }
     const part = nextPiece(afterFirstLine);
     if (part.length === 0) break;
@@ -57,8 +60,9 @@ export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdic
   return {
     valid: true,
     kind: "export",
-    conclusive,
-    partition: first.partition,
+    conclusive: conclusive && isPlacedConclusively,
+    partitionId: first.partition,
+    ...place,
     firstOffset: String(first.firstOffset),
     nextOffset: String(nextOffset(last)),
     firstHeight: String(first.height),

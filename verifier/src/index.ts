@@ -30,9 +30,7 @@ function dispatch(source: Source, roster: Roster): Examination {
   };
   switch (line) {
     case "tallystick-receipt-1\n":
-    case "tallystick-receipt-2\n":
-    case "tallystick-receipt-3\n":
-      return checkReceipt(rest(), Number(line.at(-2)), roster);
+      return checkReceipt(rest(), roster);
     case "tallystick-export-1\n":
       return { verdict: checkExport(source, roster) };
     case "tallystick-evidence-1\n":

@@ -14,6 +14,7 @@ export interface SignedSlice {
   member: number;
   app: string;
   signingKey: Bytes;
+  encodedApp: Bytes;
   instance: bigint;
   /** 0 for a named publisher ID. */
   expiresAtMillis: bigint;
@@ -22,7 +23,7 @@ export interface SignedSlice {
   count: number;
   recordsRoot: Bytes;
   encodedHeader: Bytes;
-  authorship: { path: Path; signature: Bytes; encoded: Bytes };
+  authorship: { path: Path; signature: Bytes; credential: Bytes; encoded: Bytes };
 }
 
 export interface Slice extends SignedSlice {
@@ -54,25 +55,29 @@ export interface Checkpoint {
   /** Of `here`, the log up to the checkpoint's parent. */
   height: bigint;
   historyRoot: Bytes;
+  placements: number;
+  placementsRoot: Bytes;
   hash: Bytes;
 }
 
 /** The fields that a `Slice` and a `SliceHeader` both begin with. */
 function readSliceStart(reader: Reader) {
+  const start = reader.position;
   const member = reader.u8();
   const app = reader.name();
   const signingKey = reader.key();
   reader.key(); // agreement key
+  const encodedApp = reader.since(start);
   const instance = reader.u64();
   const expiresAtMillis = reader.u64();
   const partition = reader.u32();
   reader.u64(); // session
-  return { member, app, signingKey, instance, expiresAtMillis, partition, firstSequence: reader.u64() };
+  return { member, app, signingKey, encodedApp, instance, expiresAtMillis, partition, firstSequence: reader.u64() };
 }
 
 function readAuthorship(reader: Reader): SignedSlice["authorship"] {
   const start = reader.position;
-  return { path: readPath(reader), signature: reader.sig(), encoded: reader.since(start) };
+  return { path: readPath(reader), signature: reader.sig(), credential: reader.sig(), encoded: reader.since(start) };
 }
 
 export function readSignedSlice(reader: Reader): SignedSlice {
@@ -109,10 +114,10 @@ export function sliceLeaf(slice: SignedSlice, recordsBefore: number): Bytes {
   return leafHash(u32(recordsBefore), H(Domain.slice, slice.encodedHeader, slice.authorship.encoded));
 }
 
-export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes, seats: number): boolean {
+export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
   const { path, signature } = slice.authorship;
   const request = signedBytes("request", exchange, u16(path.size), climb(path, leafHash(slice.encodedHeader)));
-  return slice.member < seats && verifyEd25519(slice.signingKey, request, signature);
+  return verifyEd25519(slice.signingKey, request, signature);
 }
 
 export function readHeader(reader: Reader): Header {
@@ -170,7 +175,12 @@ export function readCheckpoint(reader: Reader): Checkpoint {
     const retention = reader.u64();
     must(least <= retention && retention <= 1n << 60n, "a checkpoint's retention is out of range");
   }
-  return { ...here, hash: H(Domain.checkpoint, reader.since(start)) };
+  return {
+    ...here,
+    placements: reader.u32(),
+    placementsRoot: reader.hash(),
+    hash: H(Domain.checkpoint, reader.since(start)),
+  };
 }
 
 export function readBatch(reader: Reader): Batch {

@@ -1,23 +1,16 @@
 // "Receipts" in docs/protocol.md.
 
-import { checkCertifiedHeader, readCertifiedHeader } from "./certificate.js";
-import { applySetting, readCharter, readSetting, type Setting } from "./changes.js";
+import { checkCertifiedHeader, readCertifiedHeader, signersOf } from "./certificate.js";
 import { isSignedByItsApp, MOST_RECORD_BYTES, readSignedSlice, sliceLeaf } from "./log.js";
+import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { climb, leafHash, readPath } from "./tree.js";
 import type { Examination } from "./verdict.js";
 import { type Bytes, hex, must, Reader, same } from "./wire.js";
 
-function readPreamble(reader: Reader, version: number): Setting {
-  if (version < 3) return { changes: [], charter: version === 2 ? readCharter(reader) : undefined };
-  const setting = readSetting(reader);
-  must(setting.changes.length > 0, "a receipt of version 3 has no changes");
-  return setting;
-}
-
-export function checkReceipt(afterFirstLine: Bytes, version: number, known: Roster): Examination {
+export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination {
   const receipt = Reader.whole(afterFirstLine, (reader) => ({
-    setting: readPreamble(reader, version),
+    provenance: readProvenance(reader),
     record: reader.bytes(),
     inSlice: readPath(reader),
     slice: readSignedSlice(reader),
@@ -39,21 +32,23 @@ export function checkReceipt(afterFirstLine: Bytes, version: number, known: Rost
       slice.partition === header.partition,
     "the publisher's slice is not in the batch",
   );
-  const roster = applySetting(known, receipt.setting, header.group);
-  const conclusive = checkCertifiedHeader(roster, certified);
-  must(isSignedByItsApp(slice, roster.exchange, roster.seats), "the publisher's signature is wrong");
+  const { roster, place, conclusive: isPlacedConclusively } = checkProvenance(known, receipt.provenance, header);
+  const conclusive = checkCertifiedHeader(roster, certified) && isPlacedConclusively;
+  const member = checkIssued(roster, slice, header);
+  must(isSignedByItsApp(slice, roster.exchange), "the publisher's signature is wrong");
 
   return {
     verdict: {
       valid: true,
       kind: "receipt",
       conclusive,
-      partition: header.partition,
+      partitionId: header.partition,
+      ...place,
+      publisher: { member, app: slice.app },
       offset: String(header.firstOffset + BigInt(recordsBefore + inSlice.index)),
       timeMillis: String(header.timeMillis),
       chainHash: hex(header.hash),
-      member: slice.member,
-      app: slice.app,
+
       instance: String(slice.instance),
       expiresAtMillis: String(slice.expiresAtMillis),
       sequence: String(slice.firstSequence + BigInt(inSlice.index)),
@@ -61,8 +56,8 @@ export function checkReceipt(afterFirstLine: Bytes, version: number, known: Rost
     },
     contents: {
       record,
-      memberName: roster.holder(slice.member, header.epoch).name,
-      signers: certified.certificate.entries.map((entry) => roster.holder(entry.signer, header.epoch).name),
+
+      signers: signersOf(roster, header.group, certified.certificate),
     },
   };
 }

@@ -16,6 +16,7 @@ export interface Keys {
 export interface Change {
   member: number;
   holder: Member;
+  keepsCredentials: boolean;
   /** The seat's nodes, by group. Those of other groups stay as they were. */
   nodes: Map<number, Keys>;
   beganAtHeight: bigint;
@@ -75,6 +76,17 @@ export class Roster {
     const holder = change?.holder ?? this.founders[member];
     must(holder !== undefined, `there is no member ${member}`);
     return holder;
+  }
+
+  /** The authority keys whose credentials counted for a seat in an epoch. */
+  issuers(member: number, epoch: number): Bytes[] {
+    return this.changes
+      .slice(0, epoch)
+      .filter((change) => change.member === member)
+      .reduce(
+        (keys, change) => [change.holder.authorityKey, ...(change.keepsCredentials ? keys : [])],
+        [this.holder(member, 0).authorityKey],
+      );
   }
 
   epochAt(governanceHeight: bigint): number {

@@ -4,16 +4,23 @@ interface Valid {
   valid: true;
   /** False if whoever has since obtained retired keys could have made the file. Say so when you show the verdict. */
   conclusive: boolean;
-  partition: number;
+  partitionId: number;
 }
 
-export interface ReceiptVerdict extends Valid {
+export interface Place {
+  topic: string;
+  /** The index in the topic. */
+  partition: number;
+  group: number;
+}
+
+export interface ReceiptVerdict extends Valid, Place {
   kind: "receipt";
   offset: string;
   timeMillis: string;
   chainHash: string;
-  member: number;
-  app: string;
+  /** The member is the one that held the seat at the time. The app's name is that member's word. */
+  publisher: { member: string; app: string };
   instance: string;
   /** When the publisher ID expires, or "0" for a named one. */
   expiresAtMillis: string;
@@ -21,7 +28,7 @@ export interface ReceiptVerdict extends Valid {
   recordHash: string;
 }
 
-export interface ExportVerdict extends Valid {
+export interface ExportVerdict extends Valid, Place {
   kind: "export";
   firstOffset: string;
   nextOffset: string;
@@ -44,8 +51,7 @@ export type Verdict = ReceiptVerdict | ExportVerdict | EvidenceVerdict | { valid
 /** What a valid receipt shows besides its verdict. */
 export interface ReceiptContents {
   record: Uint8Array;
-  /** The name of the member whose app published it, as it was at the time. */
-  memberName: string;
+
   signers: string[];
 }
 

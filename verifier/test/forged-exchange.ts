@@ -32,6 +32,7 @@ export class ForgedExchange {
   readonly nodes;
   /** By epoch. */
   readonly beganAt = [0n];
+  readonly holdersIn;
 
   constructor(
     readonly seats: number,
@@ -40,6 +41,7 @@ export class ForgedExchange {
   ) {
     this.quorum = Math.floor((seats + Math.floor((seats - 1) / 3)) / 2) + 1;
     this.holders = upTo(seats).map((member) => ({ name: `m${member}`, authority: Signer.named(`m${member}`) }));
+    this.holdersIn = [[...this.holders]];
     this.nodes = upTo(FOUNDING_GROUPS + 1).map((group) =>
       upTo(seats).map((member) => [{ signer: Signer.named(`node ${group} ${member}`), since: 0 }]),
     );

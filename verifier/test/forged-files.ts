@@ -7,11 +7,9 @@ import { type ForgedExchange, FOUNDING_GROUPS, list, sized, upTo } from "./forge
 import { ForgedLog } from "./forged-log.js";
 import { forgeSetting } from "./forged-setting.js";
 
-type Setting = ReturnType<typeof forgeSetting>;
-
 const line = (kind: string) => Buffer.from(`tallystick-${kind}\n`);
 
-function receipt(exchange: ForgedExchange, setting: Setting, log: ForgedLog): Bytes {
+function receipt(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Bytes {
   const { dice, flaws } = exchange;
   const record = dice.bytes(flaws.either("record's length", dice.below(20), 1_114_112, 1_114_113));
   const inSlice = exchange.path("slice", () => leafHash(record));
@@ -20,17 +18,18 @@ function receipt(exchange: ForgedExchange, setting: Setting, log: ForgedLog): By
   const inBatch = exchange.path("batch", () => leafHash(before, slice.digest));
   const first = log.header(9, inBatch.size, inBatch.root);
   const headers = [first, ...log.headers(flaws.either("headers", dice.below(3), 255, 256))];
-  const version = flaws.either("version", setting.changes.length ? 3 : setting.charter ? 2 : 1, 1, 3, 4);
+  const version = flaws.either("version", 1, 2, 3);
   return concat(
     line(`receipt-${version}`),
-    version === 3 ? setting.encoded : version === 2 ? setting.charter! : new Uint8Array(),
+    setting,
+    log.placement(),
     ...[sized(record), inSlice.encoded, slice.header, slice.authorship, before, inBatch.encoded],
     list(headers),
     log.certificate(dice.oneIn(3)),
   );
 }
 
-function exported(exchange: ForgedExchange, setting: Setting, log: ForgedLog): Bytes {
+function exported(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Bytes {
   const { dice, flaws } = exchange;
   const records = () => upTo(flaws.either("records", 1 + dice.below(3), 0)).map(() => dice.bytes(dice.below(9)));
   const batch = () => {
@@ -42,10 +41,15 @@ function exported(exchange: ForgedExchange, setting: Setting, log: ForgedLog): B
     const batches = upTo(flaws.either("batches", 1 + dice.below(2), 0)).map(batch);
     return sized(concat(list(batches), log.certificate(dice.oneIn(4))));
   });
-  return concat(line("export-1"), sized(setting.encoded), ...flaws.either("order", parts, parts.toReversed()), u32(0));
+  return concat(
+    line("export-1"),
+    sized(concat(setting, log.placement())),
+    ...flaws.either("order", parts, parts.toReversed()),
+    u32(0),
+  );
 }
 
-function evidence(exchange: ForgedExchange, setting: Setting, log: ForgedLog): Bytes {
+function evidence(exchange: ForgedExchange, setting: Bytes, log: ForgedLog): Bytes {
   const { dice, flaws, seats } = exchange;
   const phases = [dice.pick([0, 1, 2, 2]), dice.pick([0, 1, 2, 2])] as const;
   log.headers(1);
@@ -60,7 +64,7 @@ function evidence(exchange: ForgedExchange, setting: Setting, log: ForgedLog): B
   const epoch = dice.below(exchange.epoch + 1);
   return concat(
     line("evidence-1"),
-    setting.encoded,
+    setting,
     u16(flaws.small("evidence's group", log.group)),
     exchange.votes(phases[0], first, log.group, signers, epoch),
     exchange.votes(phases[1], second, log.group, flaws.either("second signers", signers, signers.slice(1), [0]), epoch),

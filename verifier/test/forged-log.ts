@@ -66,11 +66,10 @@ export class ForgedLog {
     const { flaws, dice } = exchange;
     const app = Signer.named("app");
     const craftedKey = flaws.at("crafted app key") ? app.craftKey(dice) : undefined;
+    const member = flaws.small("app's member", dice.below(exchange.seats), exchange.seats, 31, 255);
+    const appId = concat(u8(member), exchange.name("app's name", "desk"), craftedKey ?? app.key, AGREEMENT_KEY);
     const start = concat(
-      u8(flaws.small("app's member", dice.below(exchange.seats), exchange.seats, 31, 255)),
-      exchange.name("app's name", "desk"),
-      craftedKey ?? app.key,
-      AGREEMENT_KEY,
+      appId,
       u64(flaws.u64("instance", 1n)),
       u64(flaws.u64("publisher's expiry", 0n)),
       u32(flaws.u32("slice's partition", this.partition)),
@@ -82,7 +81,10 @@ export class ForgedLog {
     const signature = craftedKey
       ? app.craftSignature(dice, signedBytes("request", exchange.hash, u16(request.size), request.root), craftedKey)
       : exchange.sign(app, "request", u16(request.size), request.root);
-    const authorship = concat(request.encoded, signature);
+    const authorityIn = (epoch: number) => exchange.holdersIn[epoch]![member % exchange.seats]!.authority;
+    const others = [...upTo(exchange.epoch + 1).map(authorityIn), app, Signer.named("m0")];
+    const issuer = flaws.either("issuer", authorityIn(this.epoch), ...others);
+    const authorship = concat(request.encoded, signature, exchange.sign(issuer, "credential", appId));
     return { start, header, authorship, digest: H(Domain.slice, header, authorship) };
   }
 
@@ -101,7 +103,11 @@ export class ForgedLog {
   }
 
   /** Appends a checkpoint. */
-  checkpoint(historyRoot: Bytes): { header: Bytes; checkpoint: Bytes } {
+  checkpoint(
+    historyRoot: Bytes,
+    placements = 0,
+    placementsRoot: Bytes = new Uint8Array(32),
+  ): { header: Bytes; checkpoint: Bytes } {
     const { flaws, dice } = this.exchange;
     const snapshot = (which: string) =>
       concat(
@@ -117,8 +123,45 @@ export class ForgedLog {
         dice.bytes(32),
       );
     const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
-    const checkpoint = concat(snapshot("here"), snapshot("trim point"), retention(1000n), retention(1024n));
+    const checkpoint = concat(
+      snapshot("here"),
+      snapshot("trim point"),
+      retention(1000n),
+      retention(1024n),
+      u32(flaws.u32("placements", placements)),
+      placementsRoot,
+    );
     return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };
+  }
+
+  /** The `PlacementProof` of its partition. */
+  placement(): Bytes {
+    const { exchange } = this;
+    const { flaws, dice } = exchange;
+    const k = Math.min(dice.below(5), Math.max(0, this.partition - 1));
+    const count = flaws.either("partitions in the run", k + 1 + dice.below(3), k, 0, 10_000, 10_001);
+    const turns = flaws.either("number of groups", 1 + dice.below(k + 1), 0, Math.min(count + 1, 9));
+    const groups = upTo(turns).map((turn) => (turn === k % turns ? flaws.small("hosting group", this.group) : 7));
+    const placement = concat(
+      exchange.name("topic", "releases"),
+      u32(flaws.either("first index", dice.below(2), 10_000 - count, 10_001 - count, 2 ** 31 - 1)),
+      u32(flaws.either("first partition", this.partition - k, 0, this.partition + 1, 2 ** 31 - 1)),
+      u32(count),
+      list(groups.map(u16)),
+    );
+    const size = 1 + dice.below(6);
+    const index = BigInt(flaws.either("placement's index", dice.below(size), size));
+    const { siblings, root } = exchange.climb(leafHash(placement), index, BigInt(size));
+    const governance = new ForgedLog(
+      exchange,
+      flaws.small("placing group", 0),
+      flaws.small("placing partition", 0),
+      dice.below(exchange.epoch + 1),
+    );
+    const { header, checkpoint } = governance.checkpoint(dice.bytes(32), size, flaws.hash("placements' root", root));
+    const headers = list([header, ...governance.headers(dice.below(2))]);
+    const path = concat(u64(index), u64(BigInt(size)), siblings);
+    return concat(placement, path, checkpoint, headers, governance.certificate(dice.oneIn(6)));
   }
 
   /** For the last batch. */

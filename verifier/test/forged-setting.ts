@@ -54,6 +54,7 @@ function seatChange(exchange: ForgedExchange) {
       if (keys && keys[0]!.signer !== signer) keys.unshift({ signer, since: epoch });
     }
     exchange.beganAt.push(height);
+    exchange.holdersIn.push([...holders]);
   };
   return { encoded, apply };
 }
@@ -111,20 +112,14 @@ function charter(exchange: ForgedExchange, group: number, holders: ForgedExchang
 }
 
 /** Makes some changes in the exchange, and gives their proofs, and a charter if the group needs one. */
-export function forgeSetting(exchange: ForgedExchange, group: number) {
+export function forgeSetting(exchange: ForgedExchange, group: number): Bytes {
   const { dice, flaws } = exchange;
-  const holdersByEpoch = [[...exchange.holders]];
-  const proofs = upTo(dice.pick([0, 0, 1, 1, 2, 3])).map(() => {
-    const proof = epochProof(exchange);
-    holdersByEpoch.push([...exchange.holders]);
-    return proof;
-  });
+  const proofs = upTo(dice.pick([0, 0, 1, 1, 2, 3])).map(() => epochProof(exchange));
   const changes = flaws.either("changes", proofs, proofs.slice(1), proofs.slice(0, -1), proofs.toReversed(), [
     ...proofs,
     ...proofs,
   ]);
   const hasCharter = group >= FOUNDING_GROUPS !== flaws.at("charter or none");
-  const itsCharter = hasCharter ? charter(exchange, group, dice.pick(holdersByEpoch)) : undefined;
-  const encoded = concat(list(changes), ...(itsCharter ? [u8(1), itsCharter] : [u8(0)]));
-  return { changes, charter: itsCharter, encoded };
+  const itsCharter = hasCharter ? charter(exchange, group, dice.pick(exchange.holdersIn)) : undefined;
+  return concat(list(changes), ...(itsCharter ? [u8(1), itsCharter] : [u8(0)]));
 }

@@ -19,7 +19,12 @@ function exportOf(shape: Shape): { file: Bytes; batchBytes: number } {
     log.batch(slices.map((lengths) => lengths.map((length) => new Uint8Array(length)))),
   );
   const part = concat(list(batches), log.certificate(false));
-  const file = concat(Buffer.from("tallystick-export-1\n"), sized(concat(list([]), u8(0))), sized(part), u32(0));
+  const file = concat(
+    Buffer.from("tallystick-export-1\n"),
+    sized(concat(list([]), u8(0), log.placement())),
+    sized(part),
+    u32(0),
+  );
   return { file, batchBytes: batches.reduce((sum, batch) => sum + batch.length, 0) };
 }
 

@@ -1,7 +1,4 @@
 package org.tallystick.cli;
-import org.tallystick.client.offline.Verdict;
-import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.proof.PlacementProof;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -13,11 +10,14 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.client.offline.Verdict;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.PlacementProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,9 +67,11 @@ final class ExportCommand implements Callable<Integer> {
             }
             int index = Objects.requireNonNullElse(partition, 0);
             var log = AuditedLog.of(found, index);
-            PlacementProof placement = client.placementOf(new TopicPartition(topic, index)).join();
+            PlacementProof placement =
+                    client.placementOf(new TopicPartition(topic, index)).join();
             ChainAudit.Extent extent = export(client, log, placement, first, last + 1);
-            System.out.println("Wrote " + out + ", from " + log.name() + ".\n" + Verdicts.describe(new Verdict.OfExport(placement.placement(), extent, extent.isConclusive())));
+            System.out.println("Wrote " + out + ", from " + log.name() + ".\n"
+                    + Verdicts.describe(new Verdict.OfExport(placement.placement(), extent, extent.isConclusive())));
             return isAllThatWasAsked(extent) ? 0 : 1;
         }
     }

@@ -22,7 +22,6 @@ import org.tallystick.client.model.Header;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.governance.Topic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,14 +79,14 @@ final class PublishCommand implements Callable<Integer> {
             Files.createDirectories(receipts);
         }
         try (TallyClient client = profile.connect()) {
-            Topic topic = Topics.find(client, topicName, partition);
+            Topics.find(client, topicName, partition);
             Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT
                     .withInstance(instance)
                     .withCompression(compression)
                     .withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher));
-            long acknowledged = awaitOutcomes(topic);
+            long acknowledged = awaitOutcomes();
             System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
@@ -123,13 +122,13 @@ final class PublishCommand implements Callable<Integer> {
         return message;
     }
 
-    private long awaitOutcomes(Topic topic) throws InterruptedException {
+    private long awaitOutcomes() throws InterruptedException {
         long acknowledged = 0;
         for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
             try {
                 Receipt receipt = next.get().join();
                 acknowledged++;
-                save(receipt, topic);
+                save(receipt);
             } catch (CompletionException e) {
                 throw new CommandException("Line " + (acknowledged + 1) + " was not acknowledged. "
                         + Tally.unwrap(e).getMessage() + "\n" + progress(acknowledged));
@@ -151,8 +150,10 @@ final class PublishCommand implements Callable<Integer> {
         if (receipts != null) {
             // A topic's name may be as long as a file's.
             String name = topicName.substring(0, Math.min(topicName.length(), 200));
-            
-            Files.write(receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"), receipt.encode());
+
+            Files.write(
+                    receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"),
+                    receipt.encode());
         }
     }
 }

@@ -1,6 +1,4 @@
 package org.tallystick.cli;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.governance.Placement;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.tallystick.client.model.Receipt;
@@ -17,12 +14,13 @@ import org.tallystick.client.offline.Verdict;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /** Says what a file proves. */
@@ -86,7 +84,7 @@ final class Verdicts {
     }
 
     static String describe(Verdict.OfExport export) {
-ChainAudit.Extent extent = export.extent();
+        ChainAudit.Extent extent = export.extent();
         BatchHeader first = extent.first();
         ChainHead last = extent.last();
         String offsets =
@@ -94,7 +92,7 @@ ChainAudit.Extent extent = export.extent();
         return String.join(
                         "\n",
                         "  export of     " + Text.count(extent.records(), "message") + offsets,
- topicLine(export.placement(), last.partition()),
+                        topicLine(export.placement(), last.partition()),
                         "  logged        " + Instant.ofEpochMilli(first.timeMillis()) + " to "
                                 + Instant.ofEpochMilli(last.timeMillis()),
                         "  heights       " + first.height() + " to " + last.height() + ", with none missing",
@@ -104,7 +102,8 @@ ChainAudit.Extent extent = export.extent();
     }
 
     private static String topicLine(Placement placement, int partition) {
-        return "  topic         " + placement.topic() + ", partition " + placement.indexOf(partition) + ", in group " + placement.groupOf(partition);
+        return "  topic         " + placement.topic() + ", partition " + placement.indexOf(partition) + ", in group "
+                + placement.groupOf(partition);
     }
 
     static String unsigned(long records) {
@@ -133,19 +132,18 @@ ChainAudit.Extent extent = export.extent();
     }
 
     private static String describe(Receipt receipt, Roster roster) {
-        
+
         AppId app = receipt.publisher().app();
         return String.join(
                 "\n",
                 "  message       " + valueOf(receipt),
                 topicLine(receipt.provenance().placement(), receipt.partitionId()),
-"  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
+                "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
                         + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
-                "  logged at     offset " + receipt.offset() + " in "
-                        + roster.name() + ", " + Instant.ofEpochMilli(receipt.timeMillis()),
+                "  logged at     offset " + receipt.offset() + " in " + roster.name() + ", "
+                        + Instant.ofEpochMilli(receipt.timeMillis()),
                 "  chain hash    " + receipt.chainHash(),
-                "  certified by  "
-                        + signersOf(receipt, roster));
+                "  certified by  " + signersOf(receipt, roster));
     }
 
     private static String signersOf(Receipt verified, Roster roster) {

@@ -1,5 +1,4 @@
 package org.tallystick.client;
-import org.tallystick.ledger.proof.PlacementProof;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +31,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
@@ -167,7 +167,8 @@ public final class TallyClient implements AutoCloseable {
         return proveExtension(Position.after(receipt.topicPartition(), certified))
                 .thenCombine(
                         placementOf(receipt.topicPartition()),
-                        (proof, placement) -> receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), placement, roster()));
+                        (proof, placement) ->
+                                receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), placement, roster()));
     }
 
     /** Proves to anybody with the roster which topic a partition is of, and which group hosts it. An export needs that. */

@@ -33,12 +33,14 @@ final class Checkpoints {
 
     /** True if the governance log calls for a checkpoint, whatever the time: a seal, or one that states new topics. */
     private static boolean isCalledFor(Context context, Partition partition, long governanceHeight) {
-        return (!partition.isSealed() && context.epochs.sealHeight() <= governanceHeight) || partition.hasUnstatedPlacements(governanceHeight);
+        return (!partition.isSealed() && context.epochs.sealHeight() <= governanceHeight)
+                || partition.hasUnstatedPlacements(governanceHeight);
     }
 
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return (context.wallMillis >= chain.checkpointDueAtMillis() || isCalledFor(context, partition, governanceHeight))
+        return (context.wallMillis >= chain.checkpointDueAtMillis()
+                        || isCalledFor(context, partition, governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
@@ -52,8 +54,7 @@ final class Checkpoints {
         return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
-                && Objects.requireNonNull(batch.checkpoint())
-                        .equals(partition.checkpointAt(time, height));
+                && Objects.requireNonNull(batch.checkpoint()).equals(partition.checkpointAt(time, height));
     }
 
     void tick() {
@@ -83,7 +84,8 @@ final class Checkpoints {
         // A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it.
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
         if (isCalledFor(partition)) {
-            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be used.
+            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be
+            // used.
             marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, SEAL_MICROS) : 0;
         }
         if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= marginMicros) {

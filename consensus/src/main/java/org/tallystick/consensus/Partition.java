@@ -1,6 +1,4 @@
 package org.tallystick.consensus;
-import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.governance.Placements;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,9 +11,11 @@ import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
@@ -214,7 +214,8 @@ final class Partition {
      */
     @Nullable
     Checkpoint checkpointAt(long timeMillis, long governanceHeight) {
-        long dueSince = Math.max(context.epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
+        long dueSince =
+                Math.max(context.epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Checkpoint due = chain.checkpointAt(timeMillis, retentionAt(governanceHeight), dueSince);
         return due == null ? null : placements.stateIn(due, governanceHeight);
     }

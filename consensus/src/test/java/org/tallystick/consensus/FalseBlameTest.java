@@ -10,11 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Doubt;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Admission;
-import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -98,11 +95,9 @@ class FalseBlameTest {
     private Submission badSignatureTaggedForTheLeader() {
         var records = Records.of(List.of(new byte[1]));
         Submission tagged = group.tagged(new Slice(
-                new SliceHeader(group.publisher(1), PARTITION, 0, 0, 1, records.root()),
-                new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES])),
-                records));
+                new SliceHeader(group.publisher(1), PARTITION, 0, 0, 1, records.root()), group.unsigned(), records));
         byte[] tags = Arrays.copyOf(tagged.admission().tags(), (LEADER + 1) * TagKey.TAG_BYTES);
         Arrays.fill(tags, 0, LEADER * TagKey.TAG_BYTES, (byte) 0);
-        return new Submission(tagged.slice(), new Admission(tagged.admission().issuerSignature(), tags));
+        return new Submission(tagged.slice(), new Admission(tags));
     }
 }

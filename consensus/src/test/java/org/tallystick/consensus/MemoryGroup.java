@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -27,7 +28,9 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
@@ -109,7 +112,8 @@ final class MemoryGroup {
 
     void createPartitions(int count) {
         submit(0, 0, 0, List.of(Catalog.GOVERNANCE_PARTITION), new CreateTopic("topic", count).encode());
-        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 1));
+        // The second batch is the checkpoint that states the topic.
+        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 2));
     }
 
     /** With every member's approval. Call it only after {@link #createPartitions}. */
@@ -130,7 +134,12 @@ final class MemoryGroup {
 
     void govern(Encodable record) {
         long height = hosts.getFirst().height(0);
-        submit(0, 0, height, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
+        long commands = Objects.requireNonNull(hosts.getFirst().log.get(0))
+                .getLast()
+                .last()
+                .header()
+                .nextOffset();
+        submit(0, 0, commands, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
         runUntil(() -> hosts.stream().allMatch(host -> host.height(0) > height));
     }
 
@@ -141,14 +150,13 @@ final class MemoryGroup {
         List<SliceHeader> headers = partitions.stream()
                 .map(id -> new SliceHeader(publisher, id, session, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), credential, appKeys.signing(), headers);
         Host host = hosts.get(home);
         List<TagKey> tagKeys = tagKeysOf(credential.app());
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
-                host.replica.onSubmission(
-                        host.inspect(new Submission(slice, Admission.of(credential, tagKeys, slice))));
+                host.replica.onSubmission(host.inspect(new Submission(slice, Admission.of(tagKeys, slice))));
             }
         });
     }
@@ -166,11 +174,11 @@ final class MemoryGroup {
                 .mapToObj(i ->
                         new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), issued, appKeys.signing(), headers);
         List<TagKey> tagKeys = tagKeysOf(issued.app());
         return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
-                .map(slice -> new Submission(slice, Admission.of(issued, tagKeys, slice)))
+                .map(slice -> new Submission(slice, Admission.of(tagKeys, slice)))
                 .toList();
     }
 
@@ -178,9 +186,15 @@ final class MemoryGroup {
         return new PublisherId(credential.app(), instance);
     }
 
+    /** The credential of a {@link #publisher}, with a false signature of the app. */
+    Authorship unsigned() {
+        return new Authorship(
+                MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), credential.issuerSignature());
+    }
+
     /** For a slice of a {@link #publisher}. */
     Submission tagged(Slice slice) {
-        return new Submission(slice, Admission.of(credential, tagKeysOf(credential.app()), slice));
+        return new Submission(slice, Admission.of(tagKeysOf(credential.app()), slice));
     }
 
     Inspector inspectorOf(int member) {

@@ -19,8 +19,6 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
@@ -52,8 +50,7 @@ final class ReplicaBenchmark {
     private final IntSupplier partitions = zipf(PARTITIONS, 0.5);
     private final long[] sequences = new long[TOPICS * PUBLISHERS * PARTITIONS];
     private final Records records = Records.of(List.of(new byte[1000]));
-    private final Authorship unchecked =
-            new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]));
+    private final Authorship unchecked = group.unsigned();
     private long now;
     private long busyNanos;
     private long batches;

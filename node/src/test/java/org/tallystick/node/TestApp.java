@@ -76,7 +76,7 @@ final class TestApp {
         Records records = Records.of(List.of(record));
         var header = new SliceHeader(new PublisherId(app, 0), partition, 0, sequence, 1, records.root());
         Authorship authorship = Authorship.sign(
-                        roster.exchange(), profile.keys().signing(), List.of(header))
+                        roster.exchange(), profile.credential(), profile.keys().signing(), List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
         List<TagKey> tagKeys = roster.group(0).nodes().stream()
@@ -85,7 +85,7 @@ final class TestApp {
                         .agree(node.keys().agreement(), roster.exchange(), app)
                         .orElseThrow())
                 .toList();
-        return new Submission(slice, Admission.of(profile.credential(), tagKeys, slice));
+        return new Submission(slice, Admission.of(tagKeys, slice));
     }
 
     /** Sends the slice again after each refusal, as a client would. Returns its proven offset. */

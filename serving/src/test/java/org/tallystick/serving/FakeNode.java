@@ -162,10 +162,10 @@ final class FakeNode implements ServingHost, ShardThread {
 
     Submission slice(App app, SigningKey signer, int partition, long firstSequence, Records records) {
         var header = new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root());
-        Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
+        Authorship authorship = Authorship.sign(seat.roster().exchange(), app.credential(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+        return new Submission(slice, Admission.of(List.of(), slice));
     }
 
     /** Adds this node's tag. It takes only so many slices a second without one. */
@@ -178,7 +178,7 @@ final class FakeNode implements ServingHost, ShardThread {
                         app.credential().app())
                 .orElseThrow();
         List<TagKey> keys = Collections.nCopies(seat.size(), key);
-        return untagged -> new Submission(untagged.slice(), Admission.of(app.credential(), keys, untagged.slice()));
+        return untagged -> new Submission(untagged.slice(), Admission.of(keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {

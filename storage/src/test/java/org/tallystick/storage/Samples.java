@@ -77,7 +77,10 @@ final class Samples {
                 publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
         return new Slice(
                 header,
-                new Authorship(new MerklePath(0, 1, List.of()), new Signature(bytes(Signature.BYTES, random))),
+                new Authorship(
+                        new MerklePath(0, 1, List.of()),
+                        new Signature(bytes(Signature.BYTES, random)),
+                        new Signature(new byte[Signature.BYTES])),
                 records);
     }
 

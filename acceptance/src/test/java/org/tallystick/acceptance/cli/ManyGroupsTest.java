@@ -37,6 +37,8 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Provenance;
+import org.tallystick.ledger.proof.Setting;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
 
@@ -138,10 +140,21 @@ class ManyGroupsTest {
         var independent = new ReceiptVerifier(exchange.folder().rosterFile());
         assertThat(independent.verify(file).offset()).isEqualTo(receipt.offset());
 
-        int charterBytes = Objects.requireNonNull(receipt.charter()).encode().length;
-        byte[] bare = new Receipt(receipt.record(), receipt.path(), receipt.proof()).encode();
+        assertThat(tally("verify late.receipt --roster exchange/roster.json --json")
+                        .succeeded()
+                        .out())
+                .contains(
+                        "\"valid\":true",
+                        "\"topic\":\"late\",\"partition\":3,\"group\":2",
+                        "\"publisher\":{\"member\":\"north-port\",\"app\":\"app-");
+        assertThat(independent.verify(file).topic()).isEqualTo("late");
+
+        int provenanceBytes = receipt.provenance().encode().length;
+        var withoutCharter = new Provenance(
+                new Setting(List.of(), null), receipt.provenance().proof());
+        byte[] bare = new Receipt(withoutCharter, receipt.record(), receipt.path(), receipt.proof()).encode();
         var forgeries = new ArrayList<>(List.of(bare));
-        for (int at = 0; at < charterBytes + 21; at++) {
+        for (int at = 0; at < provenanceBytes + 21; at++) {
             forgeries.add(file.clone());
             forgeries.getLast()[at] ^= 1;
         }

@@ -42,11 +42,13 @@ import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -266,11 +268,14 @@ class RosterChangesTest {
                 assertThat(told.join().toString()).contains("too many of the certificate's keys are retired");
                 assertThat(topic).isNotDone();
             }
+            PlacementProof idle =
+                    clerk.placementOf(new TopicPartition("idle", 0)).join();
             Files.write(
-                    folder.resolve("backdated.receipt"), thieves.receiptOf(0, 0).encode());
+                    folder.resolve("backdated.receipt"),
+                    thieves.receiptOf(idle, 0, 0).encode());
             Files.write(
                     folder.resolve("fresh.receipt"),
-                    thieves.receiptOf(latest().epoch(), latest().lineage().startOf(latest().epoch()))
+                    thieves.receiptOf(idle, latest().epoch(), latest().lineage().startOf(latest().epoch()))
                             .encode());
         }
         tally("verify fresh.receipt --roster latest.json").failedSaying("retired before the batch's epoch");

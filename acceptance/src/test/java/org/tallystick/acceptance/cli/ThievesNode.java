@@ -24,6 +24,8 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
@@ -65,19 +67,24 @@ final class ThievesNode implements Acceptor, AutoCloseable {
                 this);
     }
 
-    /** For the first message of partition 1, which is in group 0. */
-    Receipt receiptOf(int epoch, long governanceHeight) {
+    /** For the first message of partition 1, which is in group 0, under a true proof of its topic. */
+    Receipt receiptOf(PlacementProof topic, int epoch, long governanceHeight) {
         byte[] record = {1, 2, 3};
         CertifiedRange range = forge(1, epoch, governanceHeight, record);
-        return new Receipt(record, new MerklePath(0, 1, List.of()), SliceProof.of(range, 0, 0));
+        return new Receipt(
+                Provenance.of(files.roster(), topic, 1),
+                record,
+                new MerklePath(0, 1, List.of()),
+                SliceProof.of(range, 0, 0));
     }
 
     private CertifiedRange forge(int partition, int epoch, long governanceHeight, byte[] record) {
         Digest exchange = files.roster().exchange();
         Records records = Records.of(List.of(record));
         var header = new SliceHeader(new PublisherId(app.credential().app(), 0), partition, 1, 0, 1, records.root());
-        Authorship authorship =
-                Authorship.sign(exchange, app.credential(), app.keys().signing(), List.of(header)).getFirst();
+        Authorship authorship = Authorship.sign(
+                        exchange, app.credential(), app.keys().signing(), List.of(header))
+                .getFirst();
         Batch batch = Batch.after(
                 ChainHead.genesis(exchange, partition),
                 0,

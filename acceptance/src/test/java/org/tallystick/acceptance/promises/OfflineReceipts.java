@@ -42,7 +42,9 @@ final class OfflineReceipts {
             Map<String, Object> verdict = verdicts.get(n);
             assertThat(verdict)
                     .containsEntry("valid", true)
-                    .containsEntry("partition", receipt.partitionId())
+                    .containsEntry("partitionId", receipt.partitionId())
+                    .containsEntry("topic", receipt.topic())
+                    .containsEntry("partition", receipt.partition())
                     .containsEntry("offset", Long.toString(receipt.offset()))
                     .containsEntry("sequence", Long.toString(receipt.sequence()))
                     .containsEntry("chainHash", receipt.chainHash().toString());

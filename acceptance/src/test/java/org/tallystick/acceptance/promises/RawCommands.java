@@ -40,11 +40,15 @@ final class RawCommands implements ConnectionHandler {
                 new PublisherId(id, 0), Catalog.GOVERNANCE_PARTITION, 1, 0, records.count(), records.root());
         var slice = new Slice(
                 header,
-                Authorship.sign(app.roster().exchange(), app.credential(), app.keys().signing(), List.of(header))
+                Authorship.sign(
+                                app.roster().exchange(),
+                                app.credential(),
+                                app.keys().signing(),
+                                List.of(header))
                         .getFirst(),
                 records);
-        var handler = new RawCommands(
-                new ToNode.Publish(List.of(new Submission(slice, Admission.of( List.of(), slice)))));
+        var handler =
+                new RawCommands(new ToNode.Publish(List.of(new Submission(slice, Admission.of(List.of(), slice)))));
         try (var transport = new Transport("raw-commands", 1)) {
             var self = org.tallystick.transport.Identity.ofApp(
                     app.roster(), app.credential(), app.keys().signing());

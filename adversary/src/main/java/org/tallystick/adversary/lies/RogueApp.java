@@ -49,10 +49,11 @@ public final class RogueApp {
         var publisher = new PublisherId(profile.credential().app(), instances++);
         var header = new SliceHeader(publisher, partition, 0, 0, 1, records.root());
         // Made for another exchange: only the full check shows it to be wrong.
-        Authorship authorship = Authorship.sign(records.root(), profile.credential(),  profile.keys().signing(), List.of(header))
+        Authorship authorship = Authorship.sign(
+                        records.root(), profile.credential(), profile.keys().signing(), List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        Admission admission = Admission.of( tagKeys, slice);
+        Admission admission = Admission.of(tagKeys, slice);
         for (int member = 0; member < tagKeys.size(); member++) {
             admission.tags()[member * TagKey.TAG_BYTES] ^= (byte) (hasGoodTag.test(member) ? 0 : 1);
         }

@@ -94,7 +94,7 @@ final class Cast {
     }
 
     Proposal proposal(Batch batch) {
-        var admission = new Admission(credential.issuerSignature(), new byte[0]);
+        var admission = new Admission(new byte[0]);
         return new Proposal(List.of(new Proposal.Entry(0, batch, List.of(admission, admission))));
     }
 
@@ -132,7 +132,7 @@ final class Cast {
                 new PublisherId(credential.app(), instance), head.partition(), 0, head.height(), 1, records.root());
         return new Slice(
                 header,
-                Authorship.sign(roster.exchange(), appKeys.signing(), List.of(header))
+                Authorship.sign(roster.exchange(), credential, appKeys.signing(), List.of(header))
                         .getFirst(),
                 records);
     }

@@ -35,6 +35,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.storage.DataFolder;
@@ -62,7 +63,7 @@ final class BacklogWriter {
     private final Store store;
     private final List<SigningKey> signers;
     private final List<PublisherId> publishers;
-    private final Authorship filler;
+    private final List<Authorship> fillers;
     private final ChainHead[] heads;
     private final long[][] sequences;
 
@@ -72,13 +73,18 @@ final class BacklogWriter {
         signers = IntStream.range(0, roster.group(0).quorum())
                 .mapToObj(member -> KeyFile.read(exchange.keyFile(member)).signing())
                 .toList();
-        publishers = IntStream.range(0, PUBLISHERS_PER_PARTITION)
-                .mapToObj(i -> exchange.issue(i % exchange.size(), "publisher-" + i))
-                .map(profile -> new PublisherId(profile.credential().app(), 0))
+        List<Credential> credentials = IntStream.range(0, PUBLISHERS_PER_PARTITION)
+                .mapToObj(i ->
+                        exchange.issue(i % exchange.size(), "publisher-" + i).credential())
+                .toList();
+        publishers = credentials.stream()
+                .map(credential -> new PublisherId(credential.app(), 0))
                 .toList();
         var header = new SliceHeader(publishers.getFirst(), 0, 0, 0, 1, roster.exchange());
-        filler = Authorship.sign(roster.exchange(), signers.getFirst(), List.of(header))
-                .getFirst();
+        fillers = credentials.stream()
+                .map(credential -> Authorship.sign(roster.exchange(), credential, signers.getFirst(), List.of(header))
+                        .getFirst())
+                .toList();
         heads = new ChainHead[partitions + 1];
         Arrays.setAll(heads, partition -> ChainHead.genesis(roster.exchange(), partition));
         sequences = new long[partitions + 1][PUBLISHERS_PER_PARTITION];
@@ -140,7 +146,7 @@ final class BacklogWriter {
                 roster.epoch(),
                 System.currentTimeMillis(),
                 partition == Catalog.GOVERNANCE_PARTITION ? 0 : 1,
-                List.of(new Slice(header, filler, records)));
+                List.of(new Slice(header, fillers.get(publisher), records)));
         heads[partition] = batch.head();
         return batch;
     }

@@ -36,6 +36,10 @@ final class Input {
         return (int) number(1, 8);
     }
 
+    boolean bool() throws InvalidReceiptException {
+        return number(1, 1) == 1;
+    }
+
     int u16() throws InvalidReceiptException {
         return (int) number(2, 16);
     }

@@ -17,7 +17,16 @@ import org.tallystick.checker.history.Message;
 /** Checks a receipt against a roster, from the record up to the attestations. Thread-safe. */
 public final class ReceiptVerifier {
     /** What a valid receipt proves, in the terms of a history. */
-    public record Proven(long publisherId, String app, long sequence, long content, long offset, long chainHash) {
+    public record Proven(
+            String topic,
+            int partition,
+            String member,
+            long publisherId,
+            String app,
+            long sequence,
+            long content,
+            long offset,
+            long chainHash) {
         /** A history numbers partitions in its own way. The chain hash covers the partition, so that is enough. */
         public boolean shows(Message message, long acknowledgedOffset, long acknowledgedChainHash) {
             return (message.publisher() == publisherId || message.publisher() == Fingerprint.of(app))
@@ -29,8 +38,10 @@ public final class ReceiptVerifier {
     }
 
     private static final byte[] FIRST_LINE = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] FIRST_LINE_BEFORE_A_CHARTER =
-            "tallystick-receipt-2\n".getBytes(StandardCharsets.US_ASCII);
+
+    /** Two snapshots and a retention. */
+    private static final int CHECKPOINT_BYTES_BEFORE_PLACEMENTS = 304;
+
     private static final int ATTEST = 2;
     private static final int MAX_HEADERS = 256;
     private static final int MAX_BUNDLE_LEAVES = 1_024;
@@ -45,18 +56,20 @@ public final class ReceiptVerifier {
 
     public Proven verify(byte[] receipt) throws InvalidReceiptException {
         var in = new Input(receipt);
-        byte[] firstLine = in.raw(FIRST_LINE.length);
-        Map<Integer, List<byte[]>> added =
-                Arrays.equals(firstLine, FIRST_LINE_BEFORE_A_CHARTER) ? readCharter(in) : Map.of();
-        require(!added.isEmpty() || Arrays.equals(firstLine, FIRST_LINE), "its first line is wrong");
+        require(Arrays.equals(in.raw(FIRST_LINE.length), FIRST_LINE), "its first line is wrong");
+        require(in.u32() == 0, "it is from another epoch");
+        Map<Integer, List<byte[]>> added = in.bool() ? readCharter(in) : Map.of();
+        PlacedRun run = readPlacementProof(in);
         byte[] record = in.raw(in.u32());
         TreePath inSlice = TreePath.read(in);
 
         int sliceStart = in.position();
-        require(in.u8() < roster.members(), "the publisher's member is not in the roster");
+        int member = in.u8();
+        require(member < roster.members(), "the publisher's member is not in the roster");
         String app = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
+        byte[] appId = in.since(sliceStart);
         in.u64(); // its instance
         in.u64(); // its expiry
         byte[] publisherId = in.since(sliceStart);
@@ -68,6 +81,11 @@ public final class ReceiptVerifier {
                 inSlice.size() == count && Arrays.equals(in.hash(), inSlice.rootAbove(record)),
                 "the record is not in the slice");
         checkAuthorship(in, appKey, in.since(sliceStart));
+        byte[] credential =
+                Output.signedFor("credential", roster.exchange()).raw(appId).bytes();
+        require(
+                signatures.verify(roster.authorities().get(member), credential, in.signature()),
+                "the publisher's credential is not from its member");
         byte[] sliceDigest = Output.hash(3, in.since(sliceStart));
 
         int recordsBefore = in.u32();
@@ -81,8 +99,10 @@ public final class ReceiptVerifier {
         require(partition == header.partition(), "the slice is for another partition than its batch");
         require((long) recordsBefore + count <= header.recordCount(), "the slice reaches beyond its batch");
         require(in.remaining() == 0, "bytes are left over");
-
         return new Proven(
+                run.topic(),
+                run.indexOf(partition, header.group()),
+                roster.names().get(member),
                 Fingerprint.of(publisherId),
                 app,
                 firstSequence + inSlice.index(),
@@ -97,6 +117,25 @@ public final class ReceiptVerifier {
                 .u16(inRequest.size())
                 .raw(inRequest.rootAbove(sliceHeader));
         require(signatures.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
+    }
+
+    private PlacedRun readPlacementProof(Input in) throws InvalidReceiptException {
+        int start = in.position();
+        PlacedRun run = PlacedRun.read(in);
+        byte[] placement = in.since(start);
+        TreePath path = TreePath.readLong(in);
+        int checkpointStart = in.position();
+        in.raw(CHECKPOINT_BYTES_BEFORE_PLACEMENTS);
+        require(
+                in.u32() == path.size() && Arrays.equals(in.hash(), path.rootAbove(placement)),
+                "the placement is not in the checkpoint");
+        byte[] checkpointHash = Output.hash(8, in.since(checkpointStart));
+        Header header = readCertifiedHeader(in, Map.of());
+        require(
+                header.sliceCount() == 0 && Arrays.equals(header.slicesRoot(), checkpointHash),
+                "the checkpoint is not in its batch");
+        require(header.partition() == 0 && header.group() == 0, "the checkpoint is not of the governance log");
+        return run;
     }
 
     /** Returns the added group's signing keys, under its number. */
@@ -129,7 +168,7 @@ public final class ReceiptVerifier {
         Header last = first;
         for (int i = 1; i < count; i++) {
             Header next = Header.read(in);
-            require(next.follows(last), "a header does not follow the one before");
+            require(next.follows(last) && next.group() == last.group(), "a header does not follow the one before");
             last = next;
         }
         int group = last.group();

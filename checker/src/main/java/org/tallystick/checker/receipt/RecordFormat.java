@@ -18,7 +18,7 @@ final class RecordFormat {
     /** Returns {@link Fingerprint#ofContent}. */
     static long contentOf(byte[] record) throws InvalidReceiptException {
         var body = new Input(unpack(new Input(record)));
-        if (isPresent(body)) {
+        if (body.bool()) {
             body.raw(8); // the timestamp
         }
         byte[] key = optionalBytes(body);
@@ -53,12 +53,6 @@ final class RecordFormat {
     }
 
     private static byte @Nullable [] optionalBytes(Input in) throws InvalidReceiptException {
-        return isPresent(in) ? in.raw(in.u32()) : null;
-    }
-
-    private static boolean isPresent(Input in) throws InvalidReceiptException {
-        int flag = in.u8();
-        require(flag <= 1, "a flag is neither 0 nor 1");
-        return flag == 1;
+        return in.bool() ? in.raw(in.u32()) : null;
     }
 }

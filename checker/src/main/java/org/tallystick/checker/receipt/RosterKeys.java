@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
-/** What a verifier takes from a roster file: the members' authority keys and each group's signing keys, by member. */
-record RosterKeys(byte[] exchange, int epoch, List<byte[]> authorities, List<List<byte[]>> groups) {
+/** What a verifier takes from a roster file: the members' names and authority keys, and each group's signing keys, by member. */
+record RosterKeys(byte[] exchange, int epoch, List<String> names, List<byte[]> authorities, List<List<byte[]>> groups) {
     static RosterKeys read(Path file) throws IOException {
         JsonNode roster = new ObjectMapper().readTree(file.toFile());
         var founding = new Output().text(roster.required("name").asText());
@@ -36,6 +36,9 @@ record RosterKeys(byte[] exchange, int epoch, List<byte[]> authorities, List<Lis
         return new RosterKeys(
                 exchange,
                 epoch,
+                members.valueStream()
+                        .map(member -> member.required("name").asText())
+                        .toList(),
                 members.valueStream().map(member -> hex(member, "authorityKey")).toList(),
                 groups);
     }

@@ -10,8 +10,18 @@ record TreePath(int index, int size, List<Sibling> siblings) {
     record Sibling(byte[] hash, boolean isLeft) {}
 
     static TreePath read(Input in) throws InvalidReceiptException {
-        int index = in.u16();
-        int size = in.u16();
+        return read(in, in.u16(), in.u16());
+    }
+
+    /** A `LongPath` in the tree of placements, whose size is a `u32`. */
+    static TreePath readLong(Input in) throws InvalidReceiptException {
+        long index = in.u64();
+        long size = in.u64();
+        require(index <= Integer.MAX_VALUE && size <= Integer.MAX_VALUE, "a path's tree is too large");
+        return read(in, (int) index, (int) size);
+    }
+
+    private static TreePath read(Input in, int index, int size) throws InvalidReceiptException {
         require(index < size, "a path's index lies outside its tree");
         var siblings = new ArrayList<Sibling>();
         readSiblings(in, index, size, siblings);

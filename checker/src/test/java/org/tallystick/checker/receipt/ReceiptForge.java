@@ -15,6 +15,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 final class ReceiptForge {
     static final byte[] VALUE = "release container 4711".getBytes(StandardCharsets.UTF_8);
     static final String APP = "customs-desk";
+    static final String TOPIC = "releases";
     private static final int MEMBERS = 7;
     private static final int APP_KEY = 100;
     private static final int PARTITION = 9;
@@ -28,6 +29,13 @@ final class ReceiptForge {
     int descendants;
     int descendantOffsetError;
     int leafHeightError;
+    int descendantGroup;
+    int issuerKey = 51;
+    int firstPartition = PARTITION - 1;
+    int hostingGroup;
+    int placements = 2;
+    int checkpointPartition;
+    List<Integer> placementSigners = List.of(1, 2, 3, 4, 5);
 
     private final byte[] exchange;
     private final String name;
@@ -61,11 +69,14 @@ final class ReceiptForge {
                 .u32(VALUE.length)
                 .raw(VALUE)
                 .bytes();
-        byte[] sliceHeader = new Output()
+        byte[] appId = new Output()
                 .u8(1)
                 .text(APP)
                 .raw(publicKey(APP_KEY))
                 .raw(new byte[32])
+                .bytes();
+        byte[] sliceHeader = new Output()
+                .raw(appId)
                 .raw(u64(0))
                 .raw(u64(0))
                 .u32(slicePartition)
@@ -82,9 +93,15 @@ final class ReceiptForge {
                 .raw(sliceHeader)
                 .raw(path())
                 .raw(sign(authorKey, request))
+                .raw(sign(
+                        issuerKey,
+                        Output.signedFor("credential", exchange).raw(appId).bytes()))
                 .bytes();
         var out = new Output().raw("tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII));
-        out.u32(record.length)
+        out.u32(0)
+                .u8(0)
+                .raw(placementProof())
+                .u32(record.length)
                 .raw(record)
                 .raw(path())
                 .raw(slice)
@@ -96,7 +113,7 @@ final class ReceiptForge {
         byte[] hash = new byte[32];
         for (int i = 0; i <= descendants; i++) {
             byte[] header = new Output()
-                    .u16(0)
+                    .u16(i == 0 ? 0 : descendantGroup)
                     .u32(epoch)
                     .u32(PARTITION)
                     .raw(u64(10 + i))
@@ -112,10 +129,61 @@ final class ReceiptForge {
             hash = Output.hash(2, header);
         }
 
+        return out.raw(certificate(PARTITION, 10 + descendants + leafHeightError, hash, signers))
+                .bytes();
+    }
+
+    /** The topic has four partitions, of which ours is the second unless the test moves it. */
+    private byte[] placementProof() {
+        byte[] placement = new Output()
+                .text(TOPIC)
+                .u32(0)
+                .u32(firstPartition)
+                .u32(4)
+                .u32(1)
+                .u16(hostingGroup)
+                .bytes();
+        byte[] checkpoint = new Output()
+                .raw(new byte[304])
+                .u32(placements)
+                .raw(root(placement))
+                .bytes();
+        byte[] header = new Output()
+                .u16(0)
+                .u32(0)
+                .u32(checkpointPartition)
+                .raw(u64(2))
+                .raw(u64(1))
+                .u32(0)
+                .u16(0)
+                .raw(u64(1_000))
+                .raw(u64(1))
+                .raw(Output.hash(8, checkpoint))
+                .raw(new byte[32])
+                .bytes();
+        return new Output()
+                .raw(placement)
+                .raw(u64(1))
+                .raw(u64(2))
+                .raw(new byte[32])
+                .raw(checkpoint)
+                .u32(1)
+                .raw(header)
+                .raw(soundCertificate(checkpointPartition, Output.hash(2, header)))
+                .bytes();
+    }
+
+    /** By a forge of its own, so that it has none of the flaws meant for the message's certificate. */
+    private byte[] soundCertificate(int partition, byte[] hash) {
+        return new ReceiptForge(name).certificate(partition, 2, hash, placementSigners);
+    }
+
+    private byte[] certificate(int partition, int height, byte[] hash, List<Integer> voters) {
+        var out = new Output();
         byte[] leaf = new Output()
-                .u32(PARTITION)
+                .u32(partition)
                 .raw(u64(0))
-                .raw(u64(10 + descendants + leafHeightError))
+                .raw(u64(height))
                 .raw(hash)
                 .bytes();
         byte[] vote = new Output()
@@ -125,8 +193,8 @@ final class ReceiptForge {
                 .u8(leftOut.length)
                 .raw(leftOut)
                 .bytes();
-        out.u8(phase).raw(leaf).raw(path()).u32(signers.size());
-        for (int signer : signers) {
+        out.u8(phase).raw(leaf).raw(path()).u32(voters.size());
+        for (int signer : voters) {
             byte[] envelope = Output.signedFor("envelope", exchange)
                     .u32(epoch)
                     .u16(0)

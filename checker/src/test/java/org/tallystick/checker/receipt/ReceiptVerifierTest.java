@@ -47,6 +47,16 @@ class ReceiptVerifierTest {
     }
 
     @Test
+    void aReceiptNamesItsTopicAndItsMember() throws Exception {
+        assertThat(verifier.verify(forge.receipt()))
+                .extracting(
+                        ReceiptVerifier.Proven::topic,
+                        ReceiptVerifier.Proven::partition,
+                        ReceiptVerifier.Proven::member)
+                .containsExactly(ReceiptForge.TOPIC, 1, "m1");
+    }
+
+    @Test
     void changingAnyByteOrTheLengthSpoilsAReceipt() {
         forge.descendants = 1;
         byte[] receipt = forge.receipt();
@@ -74,6 +84,17 @@ class ReceiptVerifierTest {
         expectRefusal("another partition", wrong -> wrong.slicePartition = 8);
         expectRefusal("another batch", wrong -> wrong.leafHeightError = 1);
         expectRefusal("publisher's signature", wrong -> wrong.authorKey = 51);
+        expectRefusal("credential is not from its member", wrong -> wrong.issuerKey = 52);
+        expectRefusal("not in the topic", wrong -> wrong.firstPartition = 5);
+        expectRefusal("not in the topic", wrong -> wrong.firstPartition = 10);
+        expectRefusal("another group hosts", wrong -> wrong.hostingGroup = 1);
+        expectRefusal("not in the checkpoint", wrong -> wrong.placements = 3);
+        expectRefusal("not of the governance log", wrong -> wrong.checkpointPartition = 9);
+        expectRefusal("too few members", wrong -> wrong.placementSigners = List.of(0, 1, 2, 3));
+        expectRefusal("does not follow", wrong -> {
+            wrong.descendants = 1;
+            wrong.descendantGroup = 1;
+        });
         expectRefusal("does not follow", wrong -> {
             wrong.descendants = 1;
             wrong.descendantOffsetError = 1;

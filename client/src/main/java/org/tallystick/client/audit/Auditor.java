@@ -1,5 +1,4 @@
 package org.tallystick.client.audit;
-import org.tallystick.ledger.proof.PlacementProof;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +25,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
@@ -73,9 +73,14 @@ public final class Auditor {
      * @throws ClientException if no member serves it
      */
     public ChainAudit.@Nullable Extent export(
-            AuditedLog log, PlacementProof placement, long fromOffset, long endOffset, OutputStream out, AuditReport report)
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            OutputStream out,
+            AuditReport report)
             throws IOException, InterruptedException {
-        return new Export(this, log, placement,  fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
+        return new Export(this, log, placement, fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {

@@ -1,6 +1,4 @@
 package org.tallystick.client.audit;
-import org.tallystick.ledger.proof.PlacementProof;
-import org.tallystick.ledger.proof.Provenance;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,7 +15,8 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -26,7 +25,7 @@ import org.tallystick.ledger.wire.ToNode;
 final class Export {
     private final Auditor auditor;
     private final AuditedLog log;
-private final PlacementProof placement;
+    private final PlacementProof placement;
     private final long fromOffset;
     private final long endOffset;
     private final AuditReport report;
@@ -36,10 +35,16 @@ private final PlacementProof placement;
     /** Of what has been written. */
     private final ChainAudit written;
 
-    Export(Auditor auditor, AuditedLog log, PlacementProof placement, long fromOffset, long endOffset, AuditReport report) {
+    Export(
+            Auditor auditor,
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            AuditReport report) {
         this.auditor = auditor;
         this.log = log;
-this.placement = placement;
+        this.placement = placement;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
         this.report = report;

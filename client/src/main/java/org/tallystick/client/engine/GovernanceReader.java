@@ -211,7 +211,8 @@ final class GovernanceReader implements Traffic {
     }
 
     private void survey() {
-        // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being hidden.
+        // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being
+        // hidden.
         long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? RESURVEY_MICROS : 0;
         if (context.now() - pauseMicros < nextSurveyAtMicros) {
             return;
@@ -300,7 +301,7 @@ final class GovernanceReader implements Traffic {
                 history.add(deliver.range());
             }
             context.learn(catalog.roster());
-catalog.placements().learn(deliver.range());
+            catalog.placements().learn(deliver.range());
             progressAtMicros = context.now();
             advance.request();
         }

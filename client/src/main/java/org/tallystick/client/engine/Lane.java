@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -19,7 +18,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
@@ -386,6 +384,4 @@ final class Lane extends Line.Item<Lane> {
         flight.messages.forEach(message -> outcomes.fail(message, error));
         outbox.onLanded(flight, false);
     }
-
-    
 }

@@ -1,11 +1,9 @@
 package org.tallystick.client.engine;
-import java.util.Objects;
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.proof.PlacementProof;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,12 +17,13 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -80,7 +79,8 @@ public final class LogQueries {
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
         var proven = new CompletableFuture<Topic>();
-        topics.findProven(place.name.topic(), context.requestDeadline(), proven::complete, proven::completeExceptionally);
+        topics.findProven(
+                place.name.topic(), context.requestDeadline(), proven::complete, proven::completeExceptionally);
         return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
             Batch batch = range.first();
             int index = (int) (offset - batch.header().firstOffset());
@@ -89,7 +89,10 @@ public final class LogQueries {
                 index -= batch.slices().get(slice++).header().count();
             }
             Records records = batch.slices().get(slice).records();
-            return topics.receipts.make(records.toList().get(index), new MerkleTree(records.hashes()).path(index), SliceProof.of(range, 0, slice));
+            return topics.receipts.make(
+                    records.toList().get(index),
+                    new MerkleTree(records.hashes()).path(index),
+                    SliceProof.of(range, 0, slice));
         });
     }
 

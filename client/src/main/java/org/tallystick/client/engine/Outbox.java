@@ -191,7 +191,7 @@ final class Outbox implements Traffic {
         for (int i = 0; i < fresh.size(); i++) {
             Flight flight = fresh.get(i);
             var slice = new Slice(flight.header, shares.get(i), flight.records);
-            flight.submission = new Submission(slice, Admission.of( tagKeys, slice));
+            flight.submission = new Submission(slice, Admission.of(tagKeys, slice));
         }
         signedAtMicros = context.now();
     }

@@ -1,7 +1,4 @@
 package org.tallystick.client.engine;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.proof.SliceProof;
-import org.tallystick.ledger.crypto.MerklePath;
 
 import java.time.Duration;
 import java.util.Deque;
@@ -10,13 +7,14 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.SliceProof;
 
 /** Tells the application, once, what became of each of a publisher's messages. */
 final class Outcomes {
     private final Context context;
-private final Receipts receipts;
+    private final Receipts receipts;
     private final IntConsumer onReleased;
     private final long timeoutMicros;
     private final Agenda.Alarm expiry;
@@ -29,7 +27,7 @@ private final Receipts receipts;
 
     Outcomes(Context context, Receipts receipts, @Nullable Duration deliveryTimeout, IntConsumer onReleased) {
         this.context = context;
-this.receipts = receipts;
+        this.receipts = receipts;
         this.onReleased = onReleased;
         this.timeoutMicros = deliveryTimeout == null ? 0 : Context.microsOf(deliveryTimeout);
         this.expiry = context.agenda.alarm(this::expire);
@@ -52,16 +50,14 @@ this.receipts = receipts;
         suspectedCause = cause;
     }
 
-    
-
     void acknowledge(Pending message, MerklePath path, SliceProof proof) {
         suspectedCause = null;
         release(message);
         if (untold.leave(message)) {
             // The governance log is no topic, so a command gets only its height.
-boolean isCommand = proof.header().partition() == Catalog.GOVERNANCE_PARTITION;
-message.loggedAtHeight = proof.batch().header().height();
-context.complete(message.receipt, isCommand ? null : receipts.make(message.record, path, proof));
+            boolean isCommand = proof.header().partition() == Catalog.GOVERNANCE_PARTITION;
+            message.loggedAtHeight = proof.batch().header().height();
+            context.complete(message.receipt, isCommand ? null : receipts.make(message.record, path, proof));
         }
     }
 

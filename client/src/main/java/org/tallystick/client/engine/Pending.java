@@ -28,7 +28,7 @@ public final class Pending extends Line.Item<Pending> {
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
 
     long acceptedAtMicros;
-long loggedAtHeight;
+    long loggedAtHeight;
 
     /** The messages that it shares a slice with, if it was sent as one of several. */
     @Nullable

@@ -60,7 +60,7 @@ public final class PublisherEngine {
         this.compression = options.compression();
         this.session =
                 Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
-        this.outcomes = new Outcomes(context, topics.receipts,  options.deliveryTimeout(), onReleased);
+        this.outcomes = new Outcomes(context, topics.receipts, options.deliveryTimeout(), onReleased);
         this.stickyChoice = context.random.nextInt(Integer.MAX_VALUE);
         this.stoppedBy = context.isClosed ? Context.closed() : null;
         context.closers.add(closer);
@@ -98,7 +98,7 @@ public final class PublisherEngine {
     }
 
     /** Completes with the height of the batch that holds it. */
-CompletableFuture<Long> sendCommand(Encodable command) {
+    CompletableFuture<Long> sendCommand(Encodable command) {
         var message = new Pending("", null, null, null, command.encode());
         outcomes.add(message);
         if (stoppedBy != null) {
@@ -119,7 +119,9 @@ CompletableFuture<Long> sendCommand(Encodable command) {
 
     private Deque<Pending> lookUp(String name) {
         var waiting = new ArrayDeque<Pending>();
-        topics.findProven(name, ClientEngine.NEVER,
+        topics.findProven(
+                name,
+                ClientEngine.NEVER,
                 topic -> {
                     awaitingTopic.remove(name);
                     for (Pending message; (message = waiting.poll()) != null; ) {

@@ -1,5 +1,4 @@
 package org.tallystick.client.engine;
-import org.tallystick.ledger.proof.PlacementProof;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicFounding;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 
@@ -52,7 +52,7 @@ final class Topics {
         this.routes = routes;
         this.governance = new GovernanceReader(context, routes.main(GroupTree.ROOT));
         this.denials = new Denials(context, governance);
-this.receipts = new Receipts(context, this);
+        this.receipts = new Receipts(context, this);
     }
 
     @Nullable
@@ -86,7 +86,8 @@ this.receipts = new Receipts(context, this);
     }
 
     /** @param proofEpoch the earliest that the checkpoint may be of */
-    void findProven(String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+    void findProven(
+            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         Topic known = known(name, proofEpoch);
         if (known != null) {
             context.agenda.later(() -> found.accept(known));
@@ -103,7 +104,7 @@ this.receipts = new Receipts(context, this);
     /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
     private final class Search {
         private final String name;
-private final int proofEpoch;
+        private final int proofEpoch;
         private final long deadlineMicros;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
@@ -111,9 +112,14 @@ private final int proofEpoch;
         private boolean hasAskedRoot;
         private boolean isOver;
 
-        Search(String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        Search(
+                String name,
+                int proofEpoch,
+                long deadlineMicros,
+                Consumer<Topic> found,
+                Consumer<ClientException> failed) {
             this.name = name;
-this.proofEpoch = proofEpoch;
+            this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
             this.found = found;
             this.failed = failed;
@@ -127,8 +133,10 @@ this.proofEpoch = proofEpoch;
                             Assurance.ONE_MEMBER,
                             deadlineMicros,
                             (catalog, isConfirmed) -> {
- if (!conclude(catalog)) { askBoth(); }
-},
+                                if (!conclude(catalog)) {
+                                    askBoth();
+                                }
+                            },
                             this::fail);
         }
 
@@ -172,7 +180,8 @@ this.proofEpoch = proofEpoch;
         private boolean isAnsweredBy(Catalog catalog) {
             return isOver
                     || catalog.topic(name)
-                            .filter(topic -> proofEpoch == NO_PROOF || catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            .filter(topic -> proofEpoch == NO_PROOF
+                                    || catalog.placements().canProve(topic.firstPartition(), proofEpoch))
                             .isPresent();
         }
 
@@ -209,7 +218,7 @@ this.proofEpoch = proofEpoch;
     }
 
     private Topic use(Topic topic, Catalog catalog) {
-receipts.learn(topic, catalog);
+        receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
         context.learn(topic);
         return topic;
@@ -274,7 +283,13 @@ receipts.learn(topic, catalog);
 
     /** From then on, publishing to the topic needs nothing more of group 0. */
     private void reportOnceProven(TopicCreation creation, CompletableFuture<TopicCreation> result) {
-        new Search(creation.topic().name(), 0, context.requestDeadline(), topic -> result.complete(creation), result::completeExceptionally).askRoot();
+        new Search(
+                        creation.topic().name(),
+                        0,
+                        context.requestDeadline(),
+                        topic -> result.complete(creation),
+                        result::completeExceptionally)
+                .askRoot();
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
@@ -357,7 +372,7 @@ receipts.learn(topic, catalog);
                 result.completeExceptionally(error);
                 return;
             }
-            
+
             governance.expect(height);
             governance.await(
                     catalog -> catalog.head().height() >= height,

@@ -1,7 +1,4 @@
 package org.tallystick.client.model;
-import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.proof.PlacementProof;
-import org.tallystick.ledger.proof.Provenance;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -17,6 +14,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -25,13 +23,12 @@ import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.SeatChange;
 
 /**
  * The proof that one message is in a topic, and of who published it. It stands alone: whoever has the roster can {@link #verify}
@@ -78,7 +75,8 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
      * @param latest a roster that is no older than the receipt, such as the client's or {@link #latestRoster}
      */
     public String publisherMember(Roster latest) {
-        return latest.memberNameAt(proof.batch().header().governanceHeight(), publisher().app().member());
+        return latest.memberNameAt(
+                proof.batch().header().governanceHeight(), publisher().app().member());
     }
 
     /** The exchange-wide ID of its partition. */
@@ -169,7 +167,9 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
                 authorship.credential(header).wasValidAt(batch.governanceHeight(), roster, new SignatureCache(1)),
                 "the publisher's credential is not from the member that then held its seat");
         check(
-                header.publisher().app().keys()
+                header.publisher()
+                        .app()
+                        .keys()
                         .signing()
                         .verifies(authorship.signedMessage(roster.exchange(), header), authorship.signature()),
                 "the publisher's signature is wrong");
@@ -191,7 +191,8 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
     public static Receipt decode(byte[] file) {
         return ByteReader.decode(file, in -> {
             MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
-            return new Receipt(Provenance.read(in), in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
+            return new Receipt(
+                    Provenance.read(in), in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
         });
     }
 

@@ -1,5 +1,4 @@
 package org.tallystick.client.offline;
-import org.tallystick.ledger.proof.Provenance;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
@@ -16,7 +15,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
@@ -44,13 +43,12 @@ final class ExportReader {
             Provenance provenance = ByteReader.decode(nextPart(), Provenance::read);
             subject = "its first batch";
             ChainAudit audit = null;
-boolean isPlacedConclusively = false;
+            boolean isPlacedConclusively = false;
             for (byte[] part = nextPart(); part.length > 0; part = nextPart()) {
                 CertifiedRange range = decode(part);
                 if (audit == null) {
-                    Verifier verifier =
-                            provenance.verify(roster, range.first().header());
-isPlacedConclusively = provenance.isConclusive(verifier);
+                    Verifier verifier = provenance.verify(roster, range.first().header());
+                    isPlacedConclusively = provenance.isConclusive(verifier);
                     audit = new ChainAudit(() -> verifier, new SignatureCache(REMEMBERED_SIGNATURES), null);
                 }
                 add(audit, range, position - part.length);
@@ -62,7 +60,7 @@ isPlacedConclusively = provenance.isConclusive(verifier);
             }
             check(in.read() < 0, "there are bytes after the export's end, at byte " + position);
             ChainAudit.Extent extent = Objects.requireNonNull(audit.extent());
-return new Verdict.OfExport(provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
+            return new Verdict.OfExport(provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
         } catch (MalformedException e) {
             throw new InvalidProofException(
                     "the file is damaged in " + subject + ", from byte " + subjectAt + ": " + e.getMessage());

@@ -1,12 +1,11 @@
 package org.tallystick.client.offline;
-import org.tallystick.ledger.proof.Provenance;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.Provenance;
 
 /** Writes a run of one partition's ranges as a file. The file is valid only once it has been {@linkplain #finish finished}. */
 public final class ExportWriter {

@@ -1,5 +1,4 @@
 package org.tallystick.client.offline;
-import org.tallystick.ledger.governance.Placement;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.LinkedHashMap;
@@ -7,6 +6,7 @@ import java.util.Map;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.roster.Roster;
@@ -35,7 +35,13 @@ public sealed interface Verdict {
             PublisherId publisher = receipt.publisher();
             Map<String, Object> fields = valid("receipt", isConclusive, receipt.partitionId());
             putPlace(fields, receipt.provenance().placement(), receipt.partitionId());
-            fields.put("publisher", inOrder("member", receipt.publisherMember(roster), "app", publisher.app().name()));
+            fields.put(
+                    "publisher",
+                    inOrder(
+                            "member",
+                            receipt.publisherMember(roster),
+                            "app",
+                            publisher.app().name()));
             fields.put("offset", Long.toString(receipt.offset()));
             fields.put("timeMillis", Long.toString(receipt.timeMillis()));
             fields.put("chainHash", receipt.chainHash().toString());
@@ -48,12 +54,12 @@ public sealed interface Verdict {
     }
 
     /** @param isConclusive whether both the placement and the batches are */
-record OfExport(Placement placement, ChainAudit.Extent extent, boolean isConclusive) implements Verdict {
+    record OfExport(Placement placement, ChainAudit.Extent extent, boolean isConclusive) implements Verdict {
         @Override
         public Map<String, Object> fields() {
             Map<String, Object> fields =
                     valid("export", isConclusive, extent.first().partition());
-putPlace(fields, placement, extent.first().partition());
+            putPlace(fields, placement, extent.first().partition());
             fields.put("firstOffset", Long.toString(extent.first().firstOffset()));
             fields.put("nextOffset", Long.toString(extent.last().nextOffset()));
             fields.put("firstHeight", Long.toString(extent.first().height()));

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
@@ -116,6 +119,30 @@ final class CertifiedLog {
             catalog.apply(range.first());
         }
         return range;
+    }
+
+    /** Appends the governance log's checkpoint. */
+    CertifiedRange statePlacements(long timeMillis) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        int height = of(log).size();
+        var bare = new Checkpoint(snapshotAt(log, height), snapshotAt(log, 0), Retention.FOREVER);
+        CertifiedRange range = certify(
+                Batch.checkpointAfter(
+                        catalog.head(),
+                        0,
+                        0,
+                        timeMillis,
+                        height,
+                        catalog.placements().stateIn(bare, height)),
+                roster.group(0).quorum());
+        of(log).add(range);
+        catalog.apply(range.first());
+        assertThatCode(() -> catalog.placements().learn(range)).doesNotThrowAnyException();
+        return range;
+    }
+
+    Provenance provenanceOf(int partition) {
+        return Provenance.of(roster, catalog.placements().prove(partition).orElseThrow(), partition);
     }
 
     /** The batch that would come next, signed by so many members. */

@@ -77,10 +77,15 @@ class PublishingTest {
     @Test
     void aCertifiedSliceThatThePublisherDidNotSignGivesNoValidReceipt() {
         Slice real = exchange.sliceOf(FIRST_ID, List.of(new byte[] {1}));
-        var unsigned = new Authorship(real.authorship().path(), new Signature(new byte[Signature.BYTES]));
+        var unsigned = new Authorship(
+                real.authorship().path(), new Signature(new byte[Signature.BYTES]), real.issuerSignature());
         CertifiedRange range = exchange.log.append(new Slice(real.header(), unsigned, real.records()), 0);
 
-        var receipt = new Receipt(new byte[] {1}, new MerklePath(0, 1, List.of()), SliceProof.of(range, 0, 0));
+        var receipt = new Receipt(
+                exchange.log.provenanceOf(FIRST_ID),
+                new byte[] {1},
+                new MerklePath(0, 1, List.of()),
+                SliceProof.of(range, 0, 0));
 
         assertThatThrownBy(() -> receipt.verify(exchange.log.roster)).hasMessageContaining("publisher's signature");
     }

@@ -58,6 +58,9 @@ final class ScriptedExchange {
     /** False while the leaders order nothing, through no fault of the members that clients talk to. */
     boolean isOrdering = true;
 
+    /** False while no checkpoint follows the creation of a topic. */
+    boolean statesPlacements = true;
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final List<App> apps = new ArrayList<>();
@@ -197,8 +200,8 @@ final class ScriptedExchange {
                 .orElse(0L);
         Records records = Records.of(bodies);
         var header = new SliceHeader(publisher, partition, 1, sequence, records.count(), records.root());
-        List<Authorship> shares =
-                Authorship.sign(log.roster.exchange(), author.keys().signing(), List.of(header));
+        List<Authorship> shares = Authorship.sign(
+                log.roster.exchange(), author.credential(), author.keys().signing(), List.of(header));
         return new Slice(header, shares.get(0), records);
     }
 
@@ -212,10 +215,19 @@ final class ScriptedExchange {
                 ? header.firstSequence() == 0
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
         if (follows && isOrdering) {
+            int topics = log.catalog.topics().size();
             CertifiedRange range = log.append(slice, wallMillis());
             nodes.forEach(node -> node.onCertified(range));
+            if (statesPlacements && log.catalog.topics().size() > topics) {
+                statePlacements();
+            }
         }
         return follows && isOrdering;
+    }
+
+    void statePlacements() {
+        CertifiedRange range = log.statePlacements(wallMillis());
+        nodes.forEach(node -> node.onCertified(range));
     }
 
     /** Logs a checkpoint that lets the batches up to this height go. */

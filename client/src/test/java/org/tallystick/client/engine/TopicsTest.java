@@ -21,7 +21,7 @@ class TopicsTest {
 
         assertThat(first.alreadyExisted()).isFalse();
         assertThat(second).isEqualTo(new TopicCreation(first.topic(), true));
-        assertThat(exchange.log.of(Catalog.GOVERNANCE_PARTITION)).hasSize(2);
+        assertThat(exchange.log.slices(Catalog.GOVERNANCE_PARTITION)).hasSize(2);
         assertThat(exchange.await(app.engine.listTopics()))
                 .isEqualTo(new TopicList(exchange.log.catalog.topics(), false));
     }

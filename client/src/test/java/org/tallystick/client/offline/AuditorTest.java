@@ -123,7 +123,7 @@ class AuditorTest {
 
     private String export(long from, long end) throws IOException, InterruptedException {
         var file = new ByteArrayOutputStream();
-        auditor.export(LOG, from, end, file, report);
+        auditor.export(LOG, mint.placement(), from, end, file, report);
         return ProofFiles.check(file.toByteArray(), mint.roster).toJson();
     }
 

@@ -11,6 +11,7 @@ import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -20,6 +21,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
@@ -42,6 +44,8 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Setting;
 import org.tallystick.ledger.proof.SignedVote;
@@ -49,6 +53,7 @@ import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -57,7 +62,11 @@ import org.tallystick.ledger.roster.SeatChange;
 
 /** An exchange whose every secret is at hand, so that it can sign anything. The same name gives the same bytes. */
 final class Mint {
+    /** The second partition of {@link #TOPIC}. */
     static final int PARTITION = 3;
+
+    static final String TOPIC = "customs.releases";
+    static final int SANDBOX_PARTITION = 1;
     static final long TIME_MILLIS = 1_800_000_000_000L;
     static final int[] QUORUM = {0, 2, 3, 4, 6};
 
@@ -73,19 +82,24 @@ final class Mint {
     Roster roster;
 
     int group;
-    private List<PrivateKeys> nodes;
+    private final List<List<PrivateKeys>> groups = new ArrayList<>();
     private ChainHead governance;
 
     Mint(String name, int size) {
+        this(name, size, 1);
+    }
+
+    Mint(String name, int size, int foundingGroups) {
         random = new Random(name.hashCode());
         authorities = new ArrayList<>(
                 Stream.generate(() -> SigningKey.generate(random)).limit(size).toList());
         app = PrivateKeys.generate(random);
-        nodes = freshKeys(size);
+        IntStream.range(0, foundingGroups).forEach(number -> groups.add(freshKeys(size)));
         List<Member> members = IntStream.range(0, size)
                 .mapToObj(i -> new Member(NAMES.get(i), authorities.get(i).verifyingKey()))
                 .toList();
-        roster = Roster.founding(name, members, List.of(groupOf(nodes)));
+        roster = Roster.founding(
+                name, members, groups.stream().map(Mint::groupOf).toList());
         governance = genesis(Catalog.GOVERNANCE_PARTITION);
     }
 
@@ -107,28 +121,84 @@ final class Mint {
     }
 
     SigningKey keyOf(int member) {
-        return nodes.get(member).signing();
+        return groups.get(group).get(member).signing();
     }
 
     Setting setting() {
         return Setting.of(roster, group);
     }
 
+    /** A sandbox in group 0, then the topic in the group that signs now, then one more. */
+    List<Placement> placements() {
+        return List.of(
+                new Placement("customs.sandbox", 0, SANDBOX_PARTITION, 1, List.of(0)),
+                new Placement(TOPIC, 0, 2, 3, List.of(group)),
+                new Placement("payments", 0, 5, 2, List.of(0)));
+    }
+
+    PlacementProof placement() {
+        return prove(placements(), 1);
+    }
+
+    PlacementProof prove(List<Placement> placements, int index) {
+        return prove(
+                placements,
+                index,
+                Catalog.GOVERNANCE_PARTITION,
+                0,
+                authorities.size() == 4 ? new int[] {0, 1, 3} : QUORUM);
+    }
+
+    /** By a checkpoint of any partition, which any nodes of any group have certified. */
+    PlacementProof prove(List<Placement> placements, int index, int partition, int signingGroup, int... signers) {
+        List<Digest> leaves = placements.stream().map(MerkleTree::leafHash).toList();
+        Snapshot empty = Snapshot.empty(genesis(partition));
+        var checkpoint = new Checkpoint(empty, empty, Retention.FOREVER, leaves.size(), MerkleTree.rootOf(leaves));
+        Batch batch = Batch.checkpointAfter(
+                empty.head(), signingGroup, roster.epoch(), TIME_MILLIS, governance.height(), checkpoint);
+        int ownGroup = group;
+        group = signingGroup;
+        QuorumProof votes = votes(Phase.ATTEST, 0, batch, signers);
+        group = ownGroup;
+        return new PlacementProof(
+                placements.get(index),
+                InclusionProof.of(index, leaves.size(), (level, i) -> level == 0 ? leaves.get((int) i) : null),
+                new CertifiedCheckpoint(checkpoint, new CertifiedHeader(List.of(batch.header()), votes)));
+    }
+
+    Provenance provenance() {
+        return new Provenance(setting(), placement());
+    }
+
+    /** For the app of seat 0, from the authority that now holds it. */
+    Credential credential() {
+        return Credential.issue(roster.exchange(), authorities.get(0), new AppId(0, "release-desk", app.publicKeys()));
+    }
+
     ChainHead genesis(int partition) {
         return ChainHead.genesis(roster.exchange(), partition);
     }
 
-    /** One of a request's two slices, so that its authorship has a path. */
     Slice slice(int partition, long sequence, List<byte[]> bodies) {
+        return slice(credential(), partition, sequence, bodies);
+    }
+
+    /** One of a request's two slices, so that its authorship has a path. */
+    Slice slice(Credential credential, int partition, long sequence, List<byte[]> bodies) {
         var records = Records.of(bodies);
-        var publisher = new PublisherId(new AppId(0, "release-desk", app.publicKeys()), (1L << 61) + 2, 1L << 42);
+        var publisher = new PublisherId(credential.app(), (1L << 61) + 2, 1L << 42);
         List<SliceHeader> headers = Stream.of(partition + 1, partition)
                 .map(id -> new SliceHeader(publisher, id, 5, sequence, records.count(), records.root()))
                 .toList();
         return new Slice(
                 headers.get(1),
-                Authorship.sign(roster.exchange(), app.signing(), headers).get(1),
+                Authorship.sign(roster.exchange(), credential, app.signing(), headers)
+                        .get(1),
                 records);
+    }
+
+    Slice slice(Credential credential, String text) {
+        return slice(credential, PARTITION, 0, List.of(recordOf(text)));
     }
 
     Slice slice(long sequence, String... texts) {
@@ -196,17 +266,17 @@ final class Mint {
         int index = range.first().slices().size() - 1;
         Records records = range.first().slices().get(index).records();
         return new Receipt(
+                provenance(),
                 records.toList().get(records.count() - 1),
                 new MerkleTree(records.hashes()).path(records.count() - 1),
-                SliceProof.of(range, 0, index),
-                setting().charter(),
-                setting().changes());
+                SliceProof.of(range, 0, index));
     }
 
     /** Charters a group, which signs from then on. */
     void addGroup() {
-        nodes = freshKeys(nodes.size());
-        var draft = new Charter(++group, groupOf(nodes), List.of());
+        group = groups.size();
+        groups.add(freshKeys(authorities.size()));
+        var draft = new Charter(group, groupOf(groups.get(group)), List.of());
         List<Signature> signatures = authorities.stream()
                 .map(authority -> authority.sign(draft.message(roster.exchange())))
                 .toList();
@@ -216,14 +286,18 @@ final class Mint {
     /** Gives the seat a new node, and a new authority too if the name is another. */
     void changeSeat(int member, String name) throws InvalidProofException {
         boolean isSameMember = name.equals(roster.memberName(member));
-        SigningKey authority = isSameMember ? authorities.get(member) : SigningKey.generate(random);
+        changeSeat(member, name, isSameMember ? authorities.get(member) : SigningKey.generate(random), isSameMember);
+    }
+
+    void changeSeat(int member, String name, SigningKey authority, boolean keepsCredentials)
+            throws InvalidProofException {
         PrivateKeys node = PrivateKeys.generate(random);
         var holder = new Member(name, authority.verifyingKey());
-        EpochProof link = link(change(member, holder, isSameMember, node), TIME_MILLIS + 1000, QUORUM);
+        EpochProof link = link(change(member, holder, keepsCredentials, node), TIME_MILLIS + 1000, QUORUM);
         roster = link.extend(roster);
         governance = link.batch().head();
         authorities.set(member, authority);
-        nodes.set(member, node);
+        groups.get(0).set(member, node);
     }
 
     SeatChange change(int member, Member holder, boolean keepsCredentials, PrivateKeys node) {

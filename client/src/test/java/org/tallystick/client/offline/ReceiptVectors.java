@@ -1,12 +1,16 @@
 package org.tallystick.client.offline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -14,6 +18,7 @@ import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -22,6 +27,7 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.EpochProof;
@@ -29,11 +35,15 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.Setting;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.SeatChange;
 
@@ -48,12 +58,18 @@ final class ReceiptVectors extends Vector.Maker {
         addCharters();
         addRosterChanges();
         addAnchors();
+        addPlacements();
+        addGroups();
+        addCredentials();
         return vectors;
     }
 
     private void addPlain() {
         byte[] good = receipt.encode();
-        valid("plain", good, "'offset':'4'");
+        valid(
+                "plain",
+                good,
+                "'topic':'customs.releases','partition':1,'group':0,'publisher':{'member':'customs','app':'release-desk'},'offset':'4'");
         valid(
                 "through-descendants",
                 mint.receipt(mint.certified(first, second, third)).encode(),
@@ -80,7 +96,10 @@ final class ReceiptVectors extends Vector.Maker {
         invalid("empty-file", new byte[0], "does not begin like");
         SliceProof proof = receipt.proof();
         var moved = new SliceProof(proof.header(), proof.authorship(), 3, proof.path(), proof.batch());
-        invalid("altered-offset", new Receipt(receipt.record(), receipt.path(), moved).encode(), "not in the batch");
+        invalid(
+                "altered-offset",
+                new Receipt(receipt.provenance(), receipt.record(), receipt.path(), moved).encode(),
+                "not in the batch");
         invalid("broken-chain", mint.receipt(mint.certified(first, third)).encode(), "chain is broken");
     }
 
@@ -135,12 +154,16 @@ final class ReceiptVectors extends Vector.Maker {
         var app =
                 new AppId(1, "rogue", new PublicKeys(key, mint.app.publicKeys().agreement()));
         var header = new SliceHeader(new PublisherId(app, 0), Mint.PARTITION, 0, 0, records.count(), records.root());
-        Authorship proper = Authorship.sign(mint.roster.exchange(), mint.app.signing(), List.of(header))
+        Credential credential = Credential.issue(mint.roster.exchange(), mint.authorities.get(1), app);
+        Authorship proper = Authorship.sign(mint.roster.exchange(), credential, mint.app.signing(), List.of(header))
                 .get(0);
         byte[] message = proper.signedMessage(mint.roster.exchange(), header);
         return new Slice(
                 header,
-                new Authorship(proper.path(), CraftedSignatures.underBadKey(mint.app.signing(), key, message)),
+                new Authorship(
+                        proper.path(),
+                        CraftedSignatures.underBadKey(mint.app.signing(), key, message),
+                        proper.issuerSignature()),
                 records);
     }
 
@@ -148,21 +171,23 @@ final class ReceiptVectors extends Vector.Maker {
         Mint grown = Mint.ofSeven();
         grown.addGroup();
         Receipt added = grown.receipt(grown.certified(grown.batch(genesis, "From group 1")));
-        Charter charter = Objects.requireNonNull(added.charter());
+        Charter charter = Objects.requireNonNull(added.provenance().setting().charter());
         valid("added-group", added.encode(), "'offset':'0'");
         invalid("charter-missing", with(added, null, List.of()), "no such group");
         invalid("charter-of-another-group", with(receipt, charter, List.of()), "another group");
         var unsigned = new Charter(1, charter.group(), charter.signatures().subList(0, 6));
         invalid("charter-lacks-a-signature", with(added, unsigned, List.of()), "not every member");
-        Batch usurped = grown.batch(grown.genesis(0), grown.slice(0, 0, List.of(new byte[1])));
-        invalid("governance-by-group-1", grown.receipt(grown.certified(usurped)).encode(), "only group 0");
+        invalid(
+                "governance-by-group-1",
+                with(added, grown.prove(grown.placements(), 1, 0, 1, Mint.QUORUM)),
+                "only group 0");
     }
 
     private void addRosterChanges() throws InvalidProofException {
         Mint later = rotated(2);
         later.changeSeat(3, "ferry-line");
         Receipt fresh = later.receipt(later.certified(later.batch(genesis, "In epoch 3")));
-        List<EpochProof> chain = fresh.changes();
+        List<EpochProof> chain = fresh.provenance().setting().changes();
         valid("after-changes", fresh.encode(), "'conclusive':true");
         valid("changes-known-already", fresh.encode(), later.roster, "'conclusive':true");
         valid("older-than-the-roster", receipt.encode(), later.roster, "'conclusive':true");
@@ -204,20 +229,130 @@ final class ReceiptVectors extends Vector.Maker {
         valid("keys-retired", receipt.encode(), later.roster, "'conclusive':false");
         valid(
                 "anchored",
-                receipt.anchoredBy(later.anchor(log, 1, 1), later.roster).encode(),
+                receipt.anchoredBy(later.anchor(log, 1, 1), later.placement(), later.roster)
+                        .encode(),
                 "'conclusive':true");
         valid(
                 "anchor-retired-too",
-                receipt.anchoredBy(mint.anchor(log, 1, 1), later.roster).encode(),
+                receipt.anchoredBy(mint.anchor(log, 1, 1), later.placement(), later.roster)
+                        .encode(),
+                "'conclusive':false");
+        valid(
+                "placement-keys-retired",
+                receipt.anchoredBy(later.anchor(log, 1, 1), mint.placement(), later.roster)
+                        .encode(),
                 "'conclusive':false");
         invalid(
                 "anchor-for-another-height",
-                receipt.anchoredBy(later.anchor(log, 2, 1), later.roster).encode(),
+                receipt.anchoredBy(later.anchor(log, 2, 1), later.placement(), later.roster)
+                        .encode(),
                 "does not extend");
         invalid(
                 "anchor-of-an-earlier-view",
-                receipt.anchoredBy(later.anchor(log, 1, 0), later.roster).encode(),
+                receipt.anchoredBy(later.anchor(log, 1, 0), later.placement(), later.roster)
+                        .encode(),
                 "later view");
+    }
+
+    private void addPlacements() {
+        List<Placement> all = mint.placements();
+        Batch trial = mint.batch(
+                mint.genesis(Mint.SANDBOX_PARTITION), mint.slice(Mint.SANDBOX_PARTITION, 0, List.of(new byte[1])));
+        Receipt ofSandbox = mint.receipt(mint.certified(trial));
+        valid("of-the-sandbox", with(ofSandbox, mint.prove(all, 0)), "'topic':'customs.sandbox','partition':0");
+        invalid("sandbox-passed-off", ofSandbox.encode(), "not in the topic");
+        invalid(
+                "partition-after-the-topic",
+                with(receipt, mint.prove(List.of(new Placement("short", 0, 1, 2, List.of(0))), 0)),
+                "not in the topic");
+        valid(
+                "partition-added-later",
+                with(receipt, mint.prove(List.of(new Placement(Mint.TOPIC, 8, 2, 4, List.of(5, 0, 6))), 0)),
+                "'partition':9,'group':0");
+        byte[] good = receipt.encode();
+        invalid("altered-topic", replace(good, Mint.TOPIC, "customs.refusals"), "not in the checkpoint");
+        PlacementProof proof = mint.placement();
+        var resized = new InclusionProof(1, 4, proof.path().siblings());
+        invalid(
+                "resized-placements",
+                with(receipt, new PlacementProof(proof.placement(), resized, proof.checkpoint())),
+                "not in the checkpoint");
+        PlacementProof invented = mint.prove(List.of(new Placement("invented", 0, 1, 9, List.of(0))), 0);
+        var borrowed = new CertifiedCheckpoint(
+                invented.checkpoint().checkpoint(), proof.checkpoint().batch());
+        invalid(
+                "placement-under-another-header",
+                with(receipt, new PlacementProof(invented.placement(), invented.path(), borrowed)),
+                "not in the batch");
+        invalid("placement-with-four-votes", with(receipt, mint.prove(all, 1, 0, 0, 0, 1, 2, 3)), "too few");
+        invalid(
+                "placement-from-a-topics-log",
+                with(receipt, mint.prove(all, 1, Mint.PARTITION, 0, Mint.QUORUM)),
+                "not of the governance log");
+        byte[] placed = proof.placement().encode();
+        byte[] ofNoGroup = Arrays.copyOf(placed, placed.length - 2);
+        ofNoGroup[ofNoGroup.length - 1] = 0;
+        invalid(
+                "placement-without-groups",
+                replace(good, new String(placed, ISO_8859_1), new String(ofNoGroup, ISO_8859_1)),
+                "out of range");
+    }
+
+    /** The topic is in group 0, and five node keys of group 1 are in bad hands. */
+    private void addGroups() {
+        var delta = new Mint("delta", 7, 2);
+        PlacementProof inGroupZero = delta.placement();
+        ChainHead start = delta.genesis(Mint.PARTITION);
+        Batch ofGroupZero = delta.batch(start, "Release MSKU-6666");
+        delta.group = 1;
+        Receipt ofGroupOne = delta.receipt(delta.certified(delta.batch(start, "Release MSKU-6666")));
+        valid("second-founding-group", ofGroupOne.encode(), delta.roster, "'group':1");
+        invalid("another-groups-partition", with(ofGroupOne, inGroupZero), delta.roster, "another group hosts");
+        Receipt handedOn = delta.receipt(delta.certified(ofGroupZero, delta.batch(ofGroupZero.head(), "Its child")));
+        invalid("certified-through-another-group", with(handedOn, inGroupZero), delta.roster, "one group to another");
+    }
+
+    private void addCredentials() throws InvalidProofException {
+        Credential own = mint.credential();
+        Digest exchange = founding.exchange();
+        String notIssued = "credential is not from";
+        invalid(
+                "app-issued-by-nobody",
+                under(mint, Credential.issue(exchange, mint.app.signing(), own.app())),
+                notIssued);
+        invalid(
+                "app-issued-by-a-rival",
+                under(mint, Credential.issue(exchange, mint.authorities.get(1), own.app())),
+                notIssued);
+        var renamed = new AppId(0, "treasury", own.app().keys());
+        invalid("credential-of-another-app", under(mint, new Credential(renamed, own.issuerSignature())), notIssued);
+        var seatless = new AppId(7, "release-desk", own.app().keys());
+        invalid(
+                "app-of-no-seat",
+                under(mint, Credential.issue(exchange, mint.authorities.get(0), seatless)),
+                notIssued);
+
+        Mint succeeded = Mint.ofSeven();
+        succeeded.changeSeat(0, "newcomer");
+        valid("of-a-former-member", receipt.encode(), succeeded.roster, "'publisher':{'member':'customs'");
+        valid("of-its-successor", under(succeeded, succeeded.credential()), "'publisher':{'member':'newcomer'");
+        invalid("former-members-app-afterwards", under(succeeded, own), notIssued);
+        invalid("successors-app-beforehand", under(mint, succeeded.credential()), succeeded.roster, notIssued);
+
+        valid("credential-kept", under(withNewAuthorityKey(true), own), "'publisher':{'member':'customs'");
+        invalid("credential-voided", under(withNewAuthorityKey(false), own), notIssued);
+    }
+
+    private static Mint withNewAuthorityKey(boolean keepsCredentials) throws InvalidProofException {
+        Mint renewed = Mint.ofSeven();
+        renewed.changeSeat(0, "customs", SigningKey.generate(renewed.random), keepsCredentials);
+        return renewed;
+    }
+
+    private byte[] under(Mint exchange, Credential credential) {
+        return exchange.receipt(
+                        exchange.certified(exchange.batch(genesis, exchange.slice(credential, "Release MSKU-6666"))))
+                .encode();
     }
 
     private byte[] with(EpochProof link) {
@@ -233,6 +368,17 @@ final class ReceiptVectors extends Vector.Maker {
     }
 
     private static byte[] with(Receipt receipt, @Nullable Charter charter, List<EpochProof> changes) {
-        return new Receipt(receipt.record(), receipt.path(), receipt.proof(), charter, changes).encode();
+        return with(
+                receipt,
+                new Provenance(
+                        new Setting(changes, charter), receipt.provenance().proof()));
+    }
+
+    private static byte[] with(Receipt receipt, PlacementProof placement) {
+        return with(receipt, new Provenance(receipt.provenance().setting(), placement));
+    }
+
+    private static byte[] with(Receipt receipt, Provenance provenance) {
+        return new Receipt(provenance, receipt.record(), receipt.path(), receipt.proof()).encode();
     }
 }

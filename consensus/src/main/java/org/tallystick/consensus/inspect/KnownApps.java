@@ -1,5 +1,4 @@
 package org.tallystick.consensus.inspect;
-import org.tallystick.ledger.log.Slice;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -13,6 +12,7 @@ import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 

@@ -28,6 +28,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 
 class LogSummaryTest {
     private static final long SECOND = 1000;
@@ -119,7 +120,14 @@ class LogSummaryTest {
                     1,
                     List.of(new Slice(
                             header,
-                            Authorship.sign(GENESIS.hash(), KEYS.signing(), List.of(header))
+                            Authorship.sign(
+                                            GENESIS.hash(),
+                                            Credential.issue(
+                                                    GENESIS.hash(),
+                                                    KEYS.signing(),
+                                                    header.publisher().app()),
+                                            KEYS.signing(),
+                                            List.of(header))
                                     .getFirst(),
                             records))));
         }

@@ -1,5 +1,4 @@
 package org.tallystick.ledger.audit;
-import org.tallystick.ledger.roster.Credential;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 
 /** Checks one partition's log, range after range, with every signature. Its complaints say where. */
@@ -71,7 +71,9 @@ public final class ChainAudit {
                 // An app can log a bad signature under good tags, but no honest replica lets a bad credential in.
                 Credential credential = slice.authorship().credential(slice.header());
                 if (!credential.wasValidAt(batch.header().governanceHeight(), verifier.roster(), requests)) {
-                    throw new InvalidProofException(placeOf(batch.header()) + " holds a record of an app whose credential is not from the member that then held its seat");
+                    throw new InvalidProofException(
+                            placeOf(batch.header())
+                                    + " holds a record of an app whose credential is not from the member that then held its seat");
                 }
                 unsigned +=
                         isSigned(slice, verifier.roster()) ? 0 : slice.header().count();
@@ -101,9 +103,9 @@ public final class ChainAudit {
         AppId app = slice.header().publisher().app();
         Authorship authorship = slice.authorship();
         return requests.verifies(
-                        app.keys().signing(),
-                        authorship.signedMessage(roster.exchange(), slice.header()),
-                        authorship.signature());
+                app.keys().signing(),
+                authorship.signedMessage(roster.exchange(), slice.header()),
+                authorship.signature());
     }
 
     private static @Nullable String breakBetween(ChainHead before, BatchHeader next) {

@@ -40,7 +40,11 @@ public record Audit(Catalog catalog, int records, List<Ignored> ignored) {
                                     .signing()
                                     .verifies(message, slice.authorship().signature()),
                             "a record is not signed by the app that logged it");
-InvalidProofException.check(slice.authorship().credential(slice.header()).wasValidAt(batch.header().governanceHeight(), roster, signatures), "a record is from an app that its member did not issue");
+                    InvalidProofException.check(
+                            slice.authorship()
+                                    .credential(slice.header())
+                                    .wasValidAt(batch.header().governanceHeight(), roster, signatures),
+                            "a record is from an app that its member did not issue");
                 }
                 records += batch.header().recordCount();
                 catalog.apply(

@@ -58,7 +58,11 @@ public record Placement(String topic, int firstIndex, int firstPartition, int pa
 
     @Override
     public void write(ByteWriter out) {
-        out.string(topic).u32(firstIndex).u32(firstPartition).u32(partitionCount).u32(groups.size());
+        out.string(topic)
+                .u32(firstIndex)
+                .u32(firstPartition)
+                .u32(partitionCount)
+                .u32(groups.size());
         groups.forEach(out::u16);
     }
 }

@@ -28,7 +28,7 @@ final class Topics {
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new TreeMap<>();
     private final Map<String, Holdings> holdings = new HashMap<>();
     final Placements placements = new Placements();
-private int[] partitionsByGroup = {};
+    private int[] partitionsByGroup = {};
     private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
 
     void setGroupCount(int groups) {
@@ -60,7 +60,7 @@ private int[] partitionsByGroup = {};
         byFirstPartition.put(topic.firstPartition(), history);
         topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
         nextPartition += topic.partitionCount();
-placements.add(Placement.of(topic), topic.createdAtHeight());
+        placements.add(Placement.of(topic), topic.createdAtHeight());
         count(topic, 1);
     }
 

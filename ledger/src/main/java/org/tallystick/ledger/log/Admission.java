@@ -5,9 +5,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.TagKey;
-import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 
 /**
@@ -37,7 +35,7 @@ public record Admission(byte[] tags) implements Encodable {
     }
 
     public static Admission read(ByteReader in) {
-        return new Admission( in.bytes(Group.MAX_SIZE * TagKey.TAG_BYTES));
+        return new Admission(in.bytes(Group.MAX_SIZE * TagKey.TAG_BYTES));
     }
 
     @Override

@@ -1,5 +1,4 @@
 package org.tallystick.ledger.log;
-import org.tallystick.ledger.roster.Credential;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +11,7 @@ import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Credential;
 
 /**
  * Shows who wrote a slice: the publisher's one signature over all the slices of a request, the path from this slice's header to
@@ -19,7 +19,8 @@ import org.tallystick.ledger.crypto.SigningKey;
  */
 public record Authorship(MerklePath path, Signature signature, Signature issuerSignature) implements Encodable {
     /** Signs a request, and returns each header's share of the signature. */
-    public static List<Authorship> sign(Digest exchange, Credential credential, SigningKey key, List<SliceHeader> headers) {
+    public static List<Authorship> sign(
+            Digest exchange, Credential credential, SigningKey key, List<SliceHeader> headers) {
         var tree = new MerkleTree(headers.stream().map(MerkleTree::leafHash).toList());
         Signature signature = key.sign(message(exchange, tree.size(), tree.root()));
         return IntStream.range(0, tree.size())

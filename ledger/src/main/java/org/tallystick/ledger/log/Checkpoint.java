@@ -1,9 +1,9 @@
 package org.tallystick.ledger.log;
-import org.tallystick.ledger.crypto.Accumulator;
 
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 
@@ -15,7 +15,8 @@ import org.tallystick.ledger.crypto.Sha256;
  * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  * @param placementsRoot of the tree of all {@code placements} at the batch's governance height. Only the governance log's checkpoints state any
  */
-public record Checkpoint(Snapshot here, Snapshot start, Retention retention, int placements, Digest placementsRoot) implements Encodable {
+public record Checkpoint(Snapshot here, Snapshot start, Retention retention, int placements, Digest placementsRoot)
+        implements Encodable {
     public static final int BYTES = 2 * Snapshot.BYTES + 2 * Long.BYTES + Integer.BYTES + Digest.BYTES;
 
     /** One that states no placements. */

@@ -1,9 +1,8 @@
 package org.tallystick.ledger.proof;
-import java.util.ArrayList;
-import org.tallystick.ledger.log.Checkpoint;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTree;
 import org.tallystick.ledger.log.Slice;
@@ -51,11 +51,7 @@ public final class Verifier {
     }
 
     private Verifier(
-            Roster roster,
-            ProofCache cache,
-            Hosts hosts,
-            @Nullable Charter charter,
-            boolean trustsRetiredKeys) {
+            Roster roster, ProofCache cache, Hosts hosts, @Nullable Charter charter, boolean trustsRetiredKeys) {
         this.signatures = new Signatures(roster, cache, charter);
         this.trustsRetiredKeys = trustsRetiredKeys;
         this.hosts = hosts;
@@ -163,8 +159,8 @@ public final class Verifier {
         BatchHeader last = proof.header();
         for (BatchHeader next : proof.chain().subList(1, proof.chain().size())) {
             check(ChainHead.at(last).isFollowedBy(next), "the hash chain is broken");
-// Callers judge the first header's group, and the certificate is checked under the keys of the last one's.
-check(next.group() == last.group(), "the hash chain passes from one group to another");
+            // Callers judge the first header's group, and the certificate is checked under the keys of the last one's.
+            check(next.group() == last.group(), "the hash chain passes from one group to another");
             last = next;
         }
         verifyCertificate(last, last.hash(), proof.certificate());
@@ -193,10 +189,14 @@ check(next.group() == last.group(), "the hash chain passes from one group to ano
 
     public void verify(PlacementProof proof) throws InvalidProofException {
         Checkpoint checkpoint = proof.checkpoint().checkpoint();
-        check(proof.checkpoint().partition() == Catalog.GOVERNANCE_PARTITION, "the checkpoint is not of the governance log");
+        check(
+                proof.checkpoint().partition() == Catalog.GOVERNANCE_PARTITION,
+                "the checkpoint is not of the governance log");
         check(
                 proof.path().size() == checkpoint.placements()
-                        && proof.path().rootFrom(MerkleTree.leafHash(proof.placement())).equals(checkpoint.placementsRoot()),
+                        && proof.path()
+                                .rootFrom(MerkleTree.leafHash(proof.placement()))
+                                .equals(checkpoint.placementsRoot()),
                 "the placement is not in the checkpoint");
         verify(proof.checkpoint());
     }

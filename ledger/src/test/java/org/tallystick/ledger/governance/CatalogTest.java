@@ -21,6 +21,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -114,7 +115,14 @@ class CatalogTest {
                 records.root());
         return new Slice(
                 header,
-                Authorship.sign(founding.exchange(), keys.signing(), List.of(header))
+                Authorship.sign(
+                                founding.exchange(),
+                                Credential.issue(
+                                        founding.exchange(),
+                                        keys.signing(),
+                                        header.publisher().app()),
+                                keys.signing(),
+                                List.of(header))
                         .get(0),
                 records);
     }

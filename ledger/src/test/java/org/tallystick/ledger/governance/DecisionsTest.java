@@ -28,6 +28,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -371,7 +372,14 @@ class DecisionsTest {
                 records.root());
         var slice = new Slice(
                 header,
-                Authorship.sign(roster.exchange(), appKeys.signing(), List.of(header))
+                Authorship.sign(
+                                roster.exchange(),
+                                Credential.issue(
+                                        roster.exchange(),
+                                        appKeys.signing(),
+                                        header.publisher().app()),
+                                appKeys.signing(),
+                                List.of(header))
                         .get(0),
                 records);
         var objections = new ArrayList<String>();

@@ -28,6 +28,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -168,7 +169,14 @@ class EpochProofTest {
                 new PublisherId(new AppId(0, "clerk", app.publicKeys()), 0), 0, 1, 0, commands.length, records.root());
         var slice = new Slice(
                 header,
-                Authorship.sign(roster.exchange(), app.signing(), List.of(header))
+                Authorship.sign(
+                                roster.exchange(),
+                                Credential.issue(
+                                        roster.exchange(),
+                                        app.signing(),
+                                        header.publisher().app()),
+                                app.signing(),
+                                List.of(header))
                         .get(0),
                 records);
         var parent = new ChainHead(0, roster.epoch(), roster.epoch(), 0, 0, roster.exchange());

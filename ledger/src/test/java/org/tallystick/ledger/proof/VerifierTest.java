@@ -33,6 +33,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -244,7 +245,14 @@ class VerifierTest {
                 new PublisherId(new AppId(0, "desk", keys.publicKeys()), 0), 3, 1, 0, 2, records.root());
         return new Slice(
                 header,
-                Authorship.sign(roster.exchange(), keys.signing(), List.of(header))
+                Authorship.sign(
+                                roster.exchange(),
+                                Credential.issue(
+                                        roster.exchange(),
+                                        keys.signing(),
+                                        header.publisher().app()),
+                                keys.signing(),
+                                List.of(header))
                         .get(0),
                 records);
     }

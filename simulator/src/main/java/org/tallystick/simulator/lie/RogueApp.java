@@ -92,10 +92,13 @@ public final class RogueApp {
                 new SliceHeader(new PublisherId(app.credential().app(), instance), partition, 0, 0, 1, records.root());
         Digest exchange = stage.founders().roster().exchange();
         Authorship authorship = Authorship.sign(
-                        isSigned ? exchange : records.root(), app.credential(), app.keys().signing(), List.of(header))
+                        isSigned ? exchange : records.root(),
+                        app.credential(),
+                        app.keys().signing(),
+                        List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        Admission admission = Admission.of( tagKeys(), slice);
+        Admission admission = Admission.of(tagKeys(), slice);
         for (int member : stage.founders().members()) {
             if (!hasGoodTag.test(member)) {
                 admission.tags()[member * TagKey.TAG_BYTES] ^= 1;
