@@ -89,7 +89,10 @@ class ManyGroupsTest {
 
         IntStream.range(0, MEMBERS)
                 .forEach(member -> exchange.local().node(member).kill());
-        publishAndRead("TAMPER-1");
+        Receipt withoutGroupZero = publishAndRead("TAMPER-1");
+        assertThat(Receipt.verified(withoutGroupZero.encode(), exchange.roster())
+                        .topic())
+                .isEqualTo("TAMPER-1");
         exchange.local().startAll();
 
         addAGroup();

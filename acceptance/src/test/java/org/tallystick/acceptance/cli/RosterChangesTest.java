@@ -42,12 +42,14 @@ import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -288,6 +290,20 @@ class RosterChangesTest {
         ghost.process().ifPresent(process -> process.onExit().join());
         assertThat(ghost.log()).contains("The members retired this key");
         trade.awaitProgress();
+    }
+
+    /** Its topic was created, and first proven to it, under keys of which four are now retired. */
+    @Test
+    @Order(6)
+    void aPublisherThatHasRunThroughAllTheChangesAndANewClientGetConclusiveReceipts() throws InvalidProofException {
+        assertThat(trade.freshReceipt().isConclusive(latest())).isTrue();
+        try (TallyClient newcomer = runtime.connect(files.issue(0, "latecomer"), OPTIONS)) {
+            Receipt ofTheLeaver =
+                    newcomer.receiptAt(new TopicPartition("debts", 0), 0).join().orElseThrow();
+            assertThat(ofTheLeaver.isConclusive(files.roster())).isTrue();
+            assertThat(ofTheLeaver.publisherMember(latest()))
+                    .isEqualTo(files.roster().memberName(4));
+        }
     }
 
     @Test

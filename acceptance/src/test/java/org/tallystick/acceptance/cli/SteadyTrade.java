@@ -77,6 +77,10 @@ final class SteadyTrade {
         return receipts.getFirst().join();
     }
 
+    Receipt freshReceipt() {
+        return send(0).join();
+    }
+
     /** Returns once every partition has taken a fresh message, and fails if any message so far has. */
     void awaitProgress() {
         IntStream.range(0, PARTITIONS).forEach(this::send);

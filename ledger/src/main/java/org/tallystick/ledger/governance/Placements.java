@@ -52,7 +52,7 @@ public final class Placements {
     /** The checkpoint, stating the tree as it was at that governance height. */
     public Checkpoint stateIn(Checkpoint checkpoint, long governanceHeight) {
         Head head = heads.floorEntry(governanceHeight).getValue();
-        return new Checkpoint(checkpoint.here(), checkpoint.start(), checkpoint.retention(), head.size(), head.root());
+        return checkpoint.stating(head.size(), head.root());
     }
 
     /** Keeps the last checkpoint of a verified range of the governance log, which the catalog has applied. */

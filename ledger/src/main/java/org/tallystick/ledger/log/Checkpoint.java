@@ -24,6 +24,11 @@ public record Checkpoint(Snapshot here, Snapshot start, Retention retention, int
         this(here, start, retention, 0, Accumulator.EMPTY_ROOT);
     }
 
+    /** The same, stating a tree of placements. */
+    public Checkpoint stating(int count, Digest root) {
+        return new Checkpoint(here, start, retention, count, root);
+    }
+
     /** Stands in the batch's header where the root of its slices would. */
     public Digest hash() {
         return Sha256.hash(Sha256.Domain.CHECKPOINT, this);
