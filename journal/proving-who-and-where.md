@@ -45,8 +45,9 @@ Checkpoints were already a function of the log that every voter recomputes, with
 replay the log, from any group, so they build the path themselves and there is no new message. The latest checkpoint proves every topic, and a change of keys already brings
 a new one, so the age of the creating batch does not matter. A placement is a run of partitions with its first index, so a topic can later be given another.
 
-Creating a topic takes one more round of voting. Just after the governance log's leader has changed it takes up to 3 s more, as every checkpoint does, and up to 30 s more if that
+A new topic takes its first message one round of voting later than before. Just after the governance log's leader has changed it takes up to 3 s more, as every checkpoint does, and up to 30 s more if that
 log's last batch was dated ahead. The plain receipt among the vectors grew from 1,128 to 2,404 bytes. In memory a topic's receipts share that proof.
+At first `createTopic` waited for the checkpoint too. A simulator story in which only one member sees the creation certified got stuck on that, so now only those wait who make receipts.
 
 Writing the attack as a vector showed a sibling: in a chain of headers only the last one's group was used, to pick the keys. A forger could have put the hosting group in the first header and its own in
 the last. All headers of a proof must now be of one group.

@@ -113,7 +113,8 @@ class LyingLeaderTest extends Story {
         Publication second = publishAndWait("second");
 
         assertHappened(Lie.OLD_GOVERNANCE_HEIGHT);
-        assertThat(second.receipt().proof().batch().header().governanceHeight()).isEqualTo(2);
+        // Two topics, and a checkpoint after each.
+        assertThat(second.receipt().proof().batch().header().governanceHeight()).isEqualTo(4);
     }
 
     @Test

@@ -268,7 +268,7 @@ final class Topics {
                 (catalog, isConfirmed) -> {
                     Topic topic = catalog.topic(command.name()).orElse(null);
                     if (topic != null) {
-                        reportOnceProven(new TopicCreation(topic, true), result);
+                        result.complete(new TopicCreation(use(topic, catalog), true));
                     } else if (objectionTo(command, catalog) == null) {
                         publish(command, result);
                     } else if (assurance == Assurance.QUORUM) {
@@ -279,17 +279,6 @@ final class Topics {
                     }
                 },
                 result::completeExceptionally);
-    }
-
-    /** From then on, publishing to the topic needs nothing more of group 0. */
-    private void reportOnceProven(TopicCreation creation, CompletableFuture<TopicCreation> result) {
-        new Search(
-                        creation.topic().name(),
-                        0,
-                        context.requestDeadline(),
-                        topic -> result.complete(creation),
-                        result::completeExceptionally)
-                .askRoot();
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
@@ -392,7 +381,7 @@ final class Topics {
                 boolean isOurs = topic.createdAtHeight() == height
                         && topic.partitionCount() == command.partitionCount()
                         && topic.retention().equals(command.retention());
-                reportOnceProven(new TopicCreation(topic, !isOurs), result);
+                result.complete(new TopicCreation(use(topic, catalog), !isOurs));
             }
         });
     }

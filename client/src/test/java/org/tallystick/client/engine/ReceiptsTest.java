@@ -13,7 +13,6 @@ import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
-import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.ToNode;
@@ -46,11 +45,10 @@ class ReceiptsTest {
     }
 
     @Test
-    void creatingAndPublishingWaitForTheTopicsCheckpointAndReadingDoesNot() throws InvalidProofException {
+    void publishingWaitsForTheTopicsCheckpointAndReadingDoesNot() throws InvalidProofException {
         exchange.statesPlacements = false;
-        CompletableFuture<TopicCreation> creation = app.engine.createTopic("fresh", 1);
-        exchange.runUntil(() -> exchange.log.catalog.topic("fresh").isPresent());
-        CompletableFuture<Receipt> sent = exchange.app().publisher().send(to("fresh"));
+        exchange.await(app.engine.createTopic("fresh", 1));
+        CompletableFuture<Receipt> sent = app.publisher().send(to("fresh"));
         exchange.await(exchange.app().subscriber().subscribe("fresh", Start.beginning()));
         var surveys = new AtomicInteger();
         exchange.nodes.get(3).hears = request -> {
@@ -59,12 +57,12 @@ class ReceiptsTest {
         };
 
         exchange.runFor(5_000);
-        assertThat(creation).isNotDone();
+
         assertThat(sent).isNotDone();
-        assertThat(surveys).hasValueBetween(1, 12);
+        assertThat(surveys).hasValueBetween(1, 6);
 
         exchange.statePlacements();
-        assertThat(exchange.await(creation).alreadyExisted()).isFalse();
+
         assertThat(Receipt.verified(exchange.await(sent).encode(), exchange.log.roster)
                         .topic())
                 .isEqualTo("fresh");
