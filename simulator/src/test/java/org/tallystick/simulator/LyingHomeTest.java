@@ -98,7 +98,8 @@ class LyingHomeTest extends Story {
 
         Publication first = exchange.publisherAt(EAST_BANK, true).publish(created.getFirst(), 0, "first", 10);
         exchange.runFor(SECOND / 2);
-        assertThat(member(EAST_BANK).height(Catalog.GOVERNANCE_PARTITION)).isEqualTo(1);
+        assertThat(member(EAST_BANK).height(Catalog.GOVERNANCE_PARTITION))
+                .isEqualTo(created.getFirst().createdAtHeight() - 1);
         liftVotes.run();
         liftHistory.run();
 
