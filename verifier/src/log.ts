@@ -175,12 +175,13 @@ export function readCheckpoint(reader: Reader): Checkpoint {
     const retention = reader.u64();
     must(least <= retention && retention <= 1n << 60n, "a checkpoint's retention is out of range");
   }
-  return {
-    ...here,
-    placements: reader.u32(),
-    placementsRoot: reader.hash(),
-    hash: H(Domain.checkpoint, reader.since(start)),
-  };
+  const placements = reader.u32();
+  const placementsRoot = reader.hash();
+  reader.u64(); // rows are removed up to this expiry
+  reader.u64(); // the time that was noted last
+  const removed = reader.bytes();
+  must(removed.length <= 32_768 && removed.at(-1) !== 0, "a checkpoint's set of rows is too long, or ends in a zero");
+  return { ...here, placements, placementsRoot, hash: H(Domain.checkpoint, reader.since(start)) };
 }
 
 export function readBatch(reader: Reader): Batch {

@@ -123,6 +123,12 @@ export class ForgedLog {
         dice.bytes(32),
       );
     const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
+    const rows = (length: number) => new Uint8Array(length).fill(5);
+    const removal = concat(
+      u64(flaws.u64("expiry of removed rows", 1n)),
+      u64(flaws.u64("noted time", 2n)),
+      sized(flaws.either("removed rows", rows(1), rows(0), new Uint8Array([5, 0]), rows(32_768), rows(32_769))),
+    );
     const checkpoint = concat(
       snapshot("here"),
       snapshot("trim point"),
@@ -130,6 +136,7 @@ export class ForgedLog {
       retention(1024n),
       u32(flaws.u32("placements", placements)),
       placementsRoot,
+      removal,
     );
     return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };
   }

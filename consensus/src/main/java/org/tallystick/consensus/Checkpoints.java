@@ -6,7 +6,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 
-/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to cover or trim has none, but for
+/** Sees to it that each partition's checkpoints are made when due. A partition with nothing to cover, trim or remove has none, but for
  * one after each change of the group's keys: its seal. */
 final class Checkpoints {
 
@@ -40,7 +40,8 @@ final class Checkpoints {
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
         return (context.wallMillis >= chain.checkpointDueAtMillis()
-                        || isCalledFor(context, partition, governanceHeight))
+                        || isCalledFor(context, partition, governanceHeight)
+                        || chain.sequences().hasEndedRows(governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
@@ -62,7 +63,9 @@ final class Checkpoints {
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
-            if ((context.wallMillis < partition.chain.checkpointDueAtMillis() && !isCalledFor(partition))
+            if ((context.wallMillis < partition.chain.checkpointDueAtMillis()
+                            && !isCalledFor(partition)
+                            && !partition.chain.sequences().hasEndedRows(partitions.governanceHeightToPropose()))
                     || peers.standing() != Standing.CURRENT
                     || catchUp.isBehind(partition)) {
                 partition.timers.checkpointDueSince = Context.NEVER;

@@ -32,15 +32,21 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.journal.AppNumbers;
 
 /** Well-formed values. The store checks no signature, so theirs are random. */
 final class Samples {
+    private static final Signature ISSUER_SIGNATURE = new Signature(bytes(Signature.BYTES, new Random(7)));
+
     static final Roster ROSTER = roster("harbour");
     static final Seat SEAT = new Seat(ROSTER, 0, 1);
 
     /** Of partitions 1 and 2, once their topics are created. */
     static final List<Retention> RETENTIONS =
             List.of(new Retention(1000, Retention.UNLIMITED), new Retention(Retention.UNLIMITED, 3000));
+
+    /** A publisher from this number on has an ID that expires: at second 1, and one later for each further multiple. */
+    static final int FIRST_EXPIRING = 100_000;
 
     private static final PublicKeys APP_KEYS = keys(new Random(1));
 
@@ -68,7 +74,12 @@ final class Samples {
     }
 
     static PublisherId publisher(int number) {
-        return PUBLISHERS.computeIfAbsent(number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number));
+        return PUBLISHERS.computeIfAbsent(
+                number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number, number / FIRST_EXPIRING * 1000L));
+    }
+
+    static AppNumbers.App appOf(PublisherId publisher) {
+        return new AppNumbers.App(publisher, ISSUER_SIGNATURE);
     }
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {
@@ -80,7 +91,7 @@ final class Samples {
                 new Authorship(
                         new MerklePath(0, 1, List.of()),
                         new Signature(bytes(Signature.BYTES, random)),
-                        new Signature(new byte[Signature.BYTES])),
+                        ISSUER_SIGNATURE),
                 records);
     }
 

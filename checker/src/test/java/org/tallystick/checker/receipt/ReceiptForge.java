@@ -147,6 +147,9 @@ final class ReceiptForge {
                 .raw(new byte[304])
                 .u32(placements)
                 .raw(root(placement))
+                .raw(new byte[16])
+                .u32(1)
+                .u8(5)
                 .bytes();
         byte[] header = new Output()
                 .u16(0)

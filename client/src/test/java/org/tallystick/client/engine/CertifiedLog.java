@@ -24,8 +24,9 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -160,9 +161,13 @@ final class CertifiedLog {
 
     /** Appends a checkpoint whose trim point is at this height. */
     CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
+        return checkpoint(partition, trimHeight, timeMillis, RowRemoval.NONE);
+    }
+
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
         int height = of(partition).size();
-        var checkpoint =
-                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT);
+        var checkpoint = new Checkpoint(
+                snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
                 roster.group(0).quorum());
@@ -199,7 +204,7 @@ final class CertifiedLog {
         SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
         return new ToClient.Expired(new SequenceProof(
                 entry,
-                new SequenceTree(entries.values()).prove(entry),
+                new SequenceTable(entries.values()).prove(entry.key()),
                 latestCheckpoint(header.partition()).orElseThrow()));
     }
 
@@ -208,7 +213,7 @@ final class CertifiedLog {
         of(partition)
                 .subList(0, height)
                 .forEach(range -> history.append(range.first().hash(), subtree -> {}));
-        var sequences = new SequenceTree(entriesAt(partition, height).values());
+        var sequences = new SequenceTable(entriesAt(partition, height).values());
         return new Snapshot(headAt(partition, height), 0, history.root(), sequences.size(), sequences.root());
     }
 

@@ -111,7 +111,7 @@ final class ScriptedExchange {
         }
 
         PublisherEngine publisher() {
-            return engine.newPublisher(PublisherOptions.DEFAULT);
+            return engine.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         }
 
         SubscriberEngine subscriber() {

@@ -153,7 +153,8 @@ final class Mint {
     PlacementProof prove(List<Placement> placements, int index, int partition, int signingGroup, int... signers) {
         List<Digest> leaves = placements.stream().map(MerkleTree::leafHash).toList();
         Snapshot empty = Snapshot.empty(genesis(partition));
-        var checkpoint = new Checkpoint(empty, empty, Retention.FOREVER, leaves.size(), MerkleTree.rootOf(leaves));
+        var checkpoint =
+                new Checkpoint(empty, empty, Retention.FOREVER).stating(leaves.size(), MerkleTree.rootOf(leaves));
         Batch batch = Batch.checkpointAfter(
                 empty.head(), signingGroup, roster.epoch(), TIME_MILLIS, governance.height(), checkpoint);
         int ownGroup = group;

@@ -48,8 +48,13 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
 
     /** Moves past one, making the same checks as {@link #read}. */
     public static void skip(ByteReader in) {
+        skipToIssuerSignature(in);
+        in.skip(Signature.BYTES);
+    }
+
+    public static void skipToIssuerSignature(ByteReader in) {
         MerklePath.read(in);
-        in.skip(2 * Signature.BYTES);
+        in.skip(Signature.BYTES);
     }
 
     @Override

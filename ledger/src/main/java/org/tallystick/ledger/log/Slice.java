@@ -92,9 +92,10 @@ public final class Slice implements Encodable {
         return sizeBytes;
     }
 
-    /** The end of its byte form, for a store that has a shorter way to write the start. */
-    public void writeAuthorshipAndRecords(ByteWriter out) {
-        out.raw(lead, authorshipAt(), lead.length - authorshipAt()).put(records);
+    /** The end of its byte form, for a store that has a shorter way to write the start and may know the credential. */
+    public void writeAuthorshipAndRecords(ByteWriter out, boolean withIssuerSignature) {
+        int end = withIssuerSignature ? lead.length : lead.length - Signature.BYTES;
+        out.raw(lead, authorshipAt(), end - authorshipAt()).put(records);
     }
 
     public static Slice read(ByteReader in) {
