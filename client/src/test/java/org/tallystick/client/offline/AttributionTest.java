@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Audit;
 import org.tallystick.ledger.governance.Catalog;
@@ -38,6 +39,16 @@ class AttributionTest {
         assertThat(Audit.of(mint.roster, List.of(junk)).ignored())
                 .extracting(Audit.Ignored::loggedBy)
                 .containsExactly("customs/release-desk");
+    }
+
+    @Test
+    void aSuccessorThatCertifiesAnInheritedBatchIsNamedAsItsSignerAndNotAsItsPublisher() throws InvalidProofException {
+        Batch inherited = mint.batch(mint.genesis(Mint.PARTITION), "We owe ten million");
+        mint.changeSeat(0, "newcomer");
+        Receipt receipt = mint.receipt(mint.certified(inherited));
+
+        assertThat(receipt.publisherMember(mint.roster)).isEqualTo("customs");
+        assertThat(receipt.signerNames(mint.roster)).startsWith("newcomer").doesNotContain("customs");
     }
 
     private Message deliver(Batch batch) {

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -88,11 +92,31 @@ final class Chains {
                 header.parent().toString(),
                 range.last().height(),
                 range.certificate().votes().stream().map(SignedVote::signer).toList(),
-                membersAt(range.last().header()),
+                namesOfSigners(range),
                 firstMessages(batch));
     }
 
-    /** A seat may since have gone to another member, who must not be shown as the signer. */
+    /** By seat. A successor may have certified a batch from before its time, which only the keys show. */
+    private List<String> namesOfSigners(CertifiedRange range) {
+        BatchHeader header = range.last().header();
+        var names = new ArrayList<>(membersAt(header));
+        Roster latest = roster.get();
+        if (latest.epoch() > header.epoch()) {
+            try {
+                List<String> signers =
+                        new Verifier(latest, new SignatureCache(1)).signersOf(header.group(), range.certificate());
+                for (int i = 0; i < signers.size(); i++) {
+                    names.set(range.certificate().votes().get(i).signer(), signers.get(i));
+                }
+            } catch (InvalidProofException e) {
+                throw new IllegalStateException(
+                        "The stored certificate of " + ChainAudit.placeOf(header) + " is false", e);
+            }
+        }
+        return names;
+    }
+
+    /** A seat may since have gone to another member, who must not be named for this batch. */
     private List<String> membersAt(BatchHeader header) {
         Roster latest = roster.get();
         return latest.lineage().membersIn(Math.min(header.epoch(), latest.epoch())).stream()
