@@ -52,6 +52,7 @@ final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
+
         return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(Math.max(height, settledHeight)))
