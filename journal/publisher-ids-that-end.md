@@ -46,4 +46,5 @@ A tree over all rows needs either a hash for each node, which doubles the memory
 instead, and the hash is kept until one of them changes. An app can make a checkpoint cost one pass over its own member's budget: 3 KB in most partitions, and 49 KB at most, unless a quorum has raised it.
 A false checkpoint costs no hashing of rows after the first. The proof is the member's rows in full, which is also what shows that an ID has none.
 
-GRIND
+With one app's tables full in 32 partitions of 1 s retention, and 64 empty messages a second to them, the replica's thread was 10% busy before, with 5,700 rows a partition, and
+1% after, with 1,024. Against empty tables it was 1% and 2%. These are single runs on a shared machine.

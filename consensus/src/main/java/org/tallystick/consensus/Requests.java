@@ -58,8 +58,10 @@ final class Requests {
             }
         } else if (!header.publisher().isValidAt(context.wallMillis)) {
             refuse(request, Refusal.ID_EXPIRED);
-        } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
+        } else if (isLocal(request) && !context.diskSpace.takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
+        } else if (isLocal(request) ? context.diskShares.isFullFor(header) : !context.diskShares.mayPropose(header)) {
+            refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (isFull(partition, request)) {
@@ -204,6 +206,13 @@ final class Requests {
         }
     }
 
+    /** A slice may have been waiting since before its member's share was full. Its home sends it again, and that wakes the leader. */
+    void dropOverDiskShare(Partition partition) {
+        if (context.diskShares.isAnyFull()) {
+            drop(partition, request -> !context.diskShares.mayPropose(request.header()), Refusal.OVER_DISK_SHARE);
+        }
+    }
+
     private boolean drop(Partition partition, Predicate<Backlog.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
@@ -289,7 +298,7 @@ final class Requests {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
                 && isValidForEveryLeader(publisher)
-                && !isFull(partition, request);
+                && !isOverQuota(partition, request);
     }
 
     /**
@@ -304,6 +313,14 @@ final class Requests {
 
     private boolean isFull(Partition partition, Backlog.Request request) {
         return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
+    }
+
+    /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
+    private boolean isOverQuota(Partition partition, Backlog.Request request) {
+        return isFull(partition, request)
+                || !partitions
+                        .governanceSharesFor(partition, context.wallMillis - context.tuning.clockToleranceMillis())
+                        .test(request.submission().slice());
     }
 
     /**
@@ -371,14 +388,17 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             release(request);
-            if (isFull(partition, request)) {
-                refuse(request, Refusal.OVER_QUOTA);
-            } else {
-                refuse(
-                        request,
-                        isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY);
-            }
+            refuse(request, reasonToGiveUp(partition, request));
         }
+    }
+
+    private Refusal reasonToGiveUp(Partition partition, Backlog.Request request) {
+        if (context.diskShares.isFullFor(request.header())) {
+            return Refusal.OVER_DISK_SHARE;
+        } else if (isOverQuota(partition, request)) {
+            return Refusal.OVER_QUOTA;
+        }
+        return isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
     }
 
     /** Call once a turn, after its certificates. */

@@ -409,6 +409,8 @@ final class Lane extends Line.Item<Lane> {
     void onRefused(Flight flight, Refusal reason) {
         // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
         session++;
+        // A share comes back, and the next slice must then take the number that this one has left unused.
+        ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
                 ? new ClientException(
                         Failure.SEQUENCE_GAP,
@@ -419,15 +421,13 @@ final class Lane extends Line.Item<Lane> {
     }
 
     private String overQuota() {
-        return "This app or its member has used up its budget of publisher IDs in the partition, so the message was not"
-                + " published. (Only a member that has kept it could still log it, once, when there is room.) An expiring ID is given back within 2 minutes of its expiry, which is "
-                + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
-                + " minutes after its first use by default, and an hour at"
-                + " most. A named ID is given back by `tally propose retire-publishers`, and all of an app's by revoking"
-                + " it. A quorum can raise the budget with `tally propose publisher-budget`."
-                + (partition == Catalog.GOVERNANCE_PARTITION
-                        ? " Or else the member's share of the governance log is used up: see `tally limit list`."
-                        : "");
+        return "This app or its member has used up its budget of publisher IDs in the partition"
+                + (partition == Catalog.GOVERNANCE_PARTITION ? ", or its share of the governance log" : "")
+                + ", so the message was not published. Only a member that has kept it could still log it, once."
+                + " An expiring ID comes back within 2 minutes of its expiry, which by default is "
+                + PublisherOptions.DEFAULT_ID_LIFE.toMinutes() + " minutes after its first use. A named ID comes back"
+                + " by `tally propose retire-publishers`, and all of an app's by revoking it. A quorum can raise a"
+                + " topic's budget with `tally propose publisher-budget`.";
     }
 
     /** Some of its slices may yet be logged. So if the right comes back, it goes on as a new process would. */
