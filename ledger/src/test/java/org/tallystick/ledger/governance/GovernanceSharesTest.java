@@ -97,7 +97,9 @@ class GovernanceSharesTest {
 
     @Test
     void revokingGivesBackWhatTheAppUsedButNotWithoutEnd() {
-        Stream.of("app", "app2", "app3", "app4", "app5").forEach(this::pad);
+        long atFirst = Stream.of("app", "app2", "app3", "app4", "app5")
+                .mapToLong(this::pad)
+                .sum();
 
         propose(new Revoke(BANKS_NAME, "app", null));
         assertThat(catalog.shares().usedBytes(BANKS_NAME, false, nowMillis)).isBetween(SHARE * 7 / 10, SHARE * 4 / 5);
@@ -108,7 +110,8 @@ class GovernanceSharesTest {
             propose(new Revoke(
                     BANKS_NAME, "next-" + i, keysOf("next-" + i).publicKeys().signing()));
         }
-        assertThat(total).isBetween(SHARE * 9 / 10, SHARE);
+        // One share is given back in all. Beyond that there is only what was too little for another slice at first.
+        assertThat(total).isBetween(SHARE * 9 / 10, SHARE + (SHARE - atFirst));
     }
 
     /** Short changes that the member can enact alone leave the most behind for each byte of the log. */
