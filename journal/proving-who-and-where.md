@@ -53,3 +53,8 @@ Writing the attack as a vector showed a sibling: in a chain of headers only the 
 the last. All headers of a proof must now be of one group.
 
 **What is left.** A quorum of group 0's node keys can still state a false placement, as it can fork the governance log. Only signatures by the authorities on every new topic would close that.
+
+## Found on the way
+
+One random seed with roster changes showed an honest leader proposing one height twice. Its disk had been so slow that it had proposed without ever sending an envelope, and then its machine
+was replaced, so no peer had a counter by which to show it the loss. A first proposal in a view now waits for an envelope, and not only for the sync (`FirstProposalTest`).
