@@ -156,15 +156,15 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once, as is one that removes rows. */
+    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long epochBeganAt) {
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
-        boolean isDue = atTip.checkpointedUnder() < epochBeganAt
+        boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
                 || !removal.rows().isEmpty()
                 || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);

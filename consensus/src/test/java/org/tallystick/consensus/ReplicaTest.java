@@ -38,6 +38,9 @@ class ReplicaTest {
     void pacingCostsAMessageThatFollowsOtherWorkOneIntervalAtMost(int members) {
         group = new MemoryGroup(members);
         group.createPartitions(PARTITIONS.size());
+        group.runFor(SECOND);
+        // The other work is one batch of the governance log. Creating a topic takes two.
+        group.govern(out -> out.u8(0));
         group.flushes = 0;
         long rightAfterOtherWork = publish(0);
         group.runFor(SECOND);

@@ -180,10 +180,10 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     private Submission signed(App app, SigningKey signer, SliceHeader header, Records records) {
-        Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
+        Authorship authorship = Authorship.sign(seat.roster().exchange(), app.credential(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+        return new Submission(slice, Admission.of(List.of(), slice));
     }
 
     /** Adds this node's tag. It takes only so many slices a second without one. */
@@ -196,7 +196,7 @@ final class FakeNode implements ServingHost, ShardThread {
                         app.credential().app())
                 .orElseThrow();
         List<TagKey> keys = Collections.nCopies(seat.size(), key);
-        return untagged -> new Submission(untagged.slice(), Admission.of(app.credential(), keys, untagged.slice()));
+        return untagged -> new Submission(untagged.slice(), Admission.of(keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
-import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -22,7 +21,6 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
@@ -297,7 +295,7 @@ final class Lane extends Line.Item<Lane> {
         for (int i = 0; i < flight.messages.size(); i++) {
             Pending message = flight.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            outcomes.acknowledge(message, receipt(message, path, logged.proof()));
+            outcomes.acknowledge(message, path, logged.proof());
         }
         outbox.onLanded(flight, true);
     }
@@ -314,7 +312,7 @@ final class Lane extends Line.Item<Lane> {
             long sequence = flight.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
             if (holder.recordHashes().get(index).equals(own.get(i))) {
-                outcomes.acknowledge(message, receipt(message, tree.path(index), proof));
+                outcomes.acknowledge(message, tree.path(index), proof);
             } else {
                 conflict = new ClientException(
                         Failure.SEQUENCE_CONFLICT,
@@ -466,14 +464,5 @@ final class Lane extends Line.Item<Lane> {
     private void fail(Flight flight, ClientException error) {
         flight.messages.forEach(message -> outcomes.fail(message, error));
         outbox.onLanded(flight, false);
-    }
-
-    private Receipt receipt(Pending message, MerklePath path, SliceProof proof) {
-        return new Receipt(
-                message.record,
-                path,
-                proof,
-                outcomes.roster().charterOf(proof.batch().header().group()),
-                EpochProof.chainOf(outcomes.roster()));
     }
 }

@@ -181,6 +181,10 @@ public final class Catalog {
         return revocations;
     }
 
+    public Placements placements() {
+        return topics.placements;
+    }
+
     public PublisherRules publisherRules() {
         return publisherRules;
     }

@@ -130,8 +130,9 @@ final class CertifiedLog {
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
             sequences.set(sequences.add(header), LAST_HEIGHT, height);
-            if (apps.find(header.publisher()) == AppNumbers.UNKNOWN) {
-                apps.assign(header.publisher());
+            var app = AppNumbers.App.of(slices.get(i));
+            if (apps.find(app) == AppNumbers.UNKNOWN) {
+                apps.assign(app);
             }
         }
         if (batch.checkpoint() != null) {
