@@ -43,6 +43,11 @@ public final class PublisherRules {
 
         /** Runs of retired instances that do not overlap, by their first. */
         final NavigableMap<Long, Run> retired = new TreeMap<>();
+        /**
+         * The same instances as first and last, merged whatever their heights. Without it a member could make every replayer walk
+         * all its runs again for each further retirement.
+         */
+        private final NavigableMap<Long, Long> stretches = new TreeMap<>();
 
         long heightOf(RowKey key) {
             long revokedAt = Math.min(wholeNameAt, bySigner.getOrDefault(key.signer(), NEVER));
@@ -54,14 +59,22 @@ public final class PublisherRules {
 
         /** Fills the gaps between earlier runs, which keep their heights. */
         void retire(long first, long last, long height) {
-            for (long next = first; next <= last; ) {
-                Map.Entry<Long, Run> before = retired.floorEntry(next);
-                if (before == null || before.getValue().lastInstance() < next) {
-                    Long after = retired.higherKey(next);
-                    retired.put(next, new Run(after == null ? last : Math.min(last, after - 1), height));
-                } else {
-                    next = before.getValue().lastInstance() + 1;
-                }
+            Map.Entry<Long, Long> before = stretches.floorEntry(first);
+            long start = before != null && before.getValue() >= first ? before.getKey() : first;
+            NavigableMap<Long, Long> overlapped = stretches.subMap(start, true, last, true);
+            long next = start;
+            for (Map.Entry<Long, Long> stretch : overlapped.entrySet()) {
+                addRun(next, stretch.getKey() - 1, height);
+                next = stretch.getValue() + 1;
+            }
+            addRun(next, last, height);
+            overlapped.clear();
+            stretches.put(start, Math.max(last, next - 1));
+        }
+
+        private void addRun(long first, long last, long height) {
+            if (first <= last) {
+                retired.put(first, new Run(last, height));
             }
         }
     }
