@@ -73,7 +73,7 @@ class PublisherIdsTest extends Story {
     void renewalKeepsThePublishersOrderThroughLiesLossAndPowerCuts() {
         Topic trade = topicOf("trade", 4);
         victimsAre(EAST_BANK, CUSTOMS);
-        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.PROPOSAL_DRAGGED);
+        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.PROPOSAL_DRAGGED, Lie.REPLAYED_SLICE);
         liar(NORTH_PORT, Lie.REPLAYED_SLICE, Lie.PROPOSAL_DRAGGED, Lie.FALSE_REFUSAL);
         var sender = new Sender(exchange, teller, BRIEF);
 
