@@ -26,7 +26,6 @@ import org.tallystick.client.model.Header;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,14 +91,14 @@ final class PublishCommand implements Callable<Integer> {
             Files.createDirectories(receipts);
         }
         try (TallyClient client = profile.connect()) {
-            Topic topic = Topics.find(client, topicName, partition);
+            Topics.find(client, topicName, partition);
             PublisherOptions ids =
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =
                     client.newPublisher(ids.withCompression(compression).withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
-            long acknowledged = awaitOutcomes(topic);
+            long acknowledged = awaitOutcomes();
             System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
@@ -156,13 +155,13 @@ final class PublishCommand implements Callable<Integer> {
         return message;
     }
 
-    private long awaitOutcomes(Topic topic) throws InterruptedException {
+    private long awaitOutcomes() throws InterruptedException {
         long acknowledged = 0;
         for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
             try {
                 Receipt receipt = next.get().join();
                 acknowledged++;
-                save(receipt, topic);
+                save(receipt);
             } catch (CompletionException e) {
                 throw new CommandException("Line " + (acknowledged + 1) + " was not acknowledged. "
                         + Tally.unwrap(e).getMessage() + "\n" + progress(acknowledged));
@@ -180,12 +179,14 @@ final class PublishCommand implements Callable<Integer> {
                 + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
     }
 
-    private void save(Receipt receipt, Topic topic) throws IOException {
+    private void save(Receipt receipt) throws IOException {
         if (receipts != null) {
             // A topic's name may be as long as a file's.
             String name = topicName.substring(0, Math.min(topicName.length(), 200));
-            int index = receipt.partitionId() - topic.firstPartition();
-            Files.write(receipts.resolve(name + "-" + index + "-" + receipt.offset() + ".receipt"), receipt.encode());
+
+            Files.write(
+                    receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"),
+                    receipt.encode());
         }
     }
 }

@@ -32,9 +32,12 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.journal.AppNumbers;
 
 /** Well-formed values. The store checks no signature, so theirs are random. */
 final class Samples {
+    private static final Signature ISSUER_SIGNATURE = new Signature(bytes(Signature.BYTES, new Random(7)));
+
     static final Roster ROSTER = roster("harbour");
     static final Seat SEAT = new Seat(ROSTER, 0, 1);
 
@@ -75,13 +78,20 @@ final class Samples {
                 number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number, number / FIRST_EXPIRING * 1000L));
     }
 
+    static AppNumbers.App appOf(PublisherId publisher) {
+        return new AppNumbers.App(publisher, ISSUER_SIGNATURE);
+    }
+
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {
         var records = Records.of(values);
         var header = new SliceHeader(
                 publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
         return new Slice(
                 header,
-                new Authorship(new MerklePath(0, 1, List.of()), new Signature(bytes(Signature.BYTES, random))),
+                new Authorship(
+                        new MerklePath(0, 1, List.of()),
+                        new Signature(bytes(Signature.BYTES, random)),
+                        ISSUER_SIGNATURE),
                 records);
     }
 

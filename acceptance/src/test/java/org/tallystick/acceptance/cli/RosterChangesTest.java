@@ -42,11 +42,15 @@ import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -266,11 +270,14 @@ class RosterChangesTest {
                 assertThat(told.join().toString()).contains("too many of the certificate's keys are retired");
                 assertThat(topic).isNotDone();
             }
+            PlacementProof idle =
+                    clerk.placementOf(new TopicPartition("idle", 0)).join();
             Files.write(
-                    folder.resolve("backdated.receipt"), thieves.receiptOf(0, 0).encode());
+                    folder.resolve("backdated.receipt"),
+                    thieves.receiptOf(idle, 0, 0).encode());
             Files.write(
                     folder.resolve("fresh.receipt"),
-                    thieves.receiptOf(latest().epoch(), latest().lineage().startOf(latest().epoch()))
+                    thieves.receiptOf(idle, latest().epoch(), latest().lineage().startOf(latest().epoch()))
                             .encode());
         }
         tally("verify fresh.receipt --roster latest.json").failedSaying("retired before the batch's epoch");
@@ -283,6 +290,20 @@ class RosterChangesTest {
         ghost.process().ifPresent(process -> process.onExit().join());
         assertThat(ghost.log()).contains("The members retired this key");
         trade.awaitProgress();
+    }
+
+    /** Its topic was created, and first proven to it, under keys of which four are now retired. */
+    @Test
+    @Order(6)
+    void aPublisherThatHasRunThroughAllTheChangesAndANewClientGetConclusiveReceipts() throws InvalidProofException {
+        assertThat(trade.freshReceipt().isConclusive(latest())).isTrue();
+        try (TallyClient newcomer = runtime.connect(files.issue(0, "latecomer"), OPTIONS)) {
+            Receipt ofTheLeaver =
+                    newcomer.receiptAt(new TopicPartition("debts", 0), 0).join().orElseThrow();
+            assertThat(ofTheLeaver.isConclusive(files.roster())).isTrue();
+            assertThat(ofTheLeaver.publisherMember(latest()))
+                    .isEqualTo(files.roster().memberName(4));
+        }
     }
 
     @Test
