@@ -157,7 +157,7 @@ class GovernanceTest {
         TallyClient owner = app(NORTH_PORT, "cranes");
         TallyClient reader = app(INSURER, "claims");
         Topic topic = create(owner, "north-port.moves", 1, Audience.of("north-port/cranes"), Audience.NOBODY);
-        Publisher publisher = owner.newPublisher(PublisherOptions.DEFAULT);
+        Publisher publisher = owner.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         Wait.on(send(publisher, topic, "first"));
         assertThat(Wait.on(publisher.nextSequence(new TopicPartition(topic.name(), 0))))
                 .isEqualTo(1);
