@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Verdict;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -20,6 +21,8 @@ import org.tallystick.ledger.wire.ToClient;
 /** One connection's slices on their way to the replica, and the answers to those that the replica did not take. */
 final class Publishing {
     static final int MAX_PUBLISHERS = 1024;
+    /** So many take nothing from the {@link InterestShares}, so that nobody can keep an ordinary app or a courier from publishing. */
+    private static final int UNCHARGED_PUBLISHERS = 4;
 
     /** Each may cost a signature check. After so many the client pays for a new handshake, and those are paced. */
     static final int MAX_FORGERIES = 8;
@@ -69,7 +72,7 @@ final class Publishing {
             return Refusal.UNAVAILABLE;
         }
         if (!publishers.contains(publisher)) {
-            if (publishers.size() == MAX_PUBLISHERS && !forgetOldestId()) {
+            if (!makeRoomFor(publisher)) {
                 return Refusal.BUSY;
             }
             publishers.add(publisher);
@@ -85,17 +88,34 @@ final class Publishing {
     }
 
     /**
-     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. If the ID is still in use,
-     * its next slice or resend brings it back. Returns false if all IDs are named.
+     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. An ID goes when it cannot be
+     * valid at the same time as the new one, or when there is no room. If it is still in use, its next slice or resend brings it back.
+     * Returns false if there is no room and all IDs are named.
      */
-    private boolean forgetOldestId() {
+    private boolean makeRoomFor(PublisherId newId) {
+        long overByMillis = newId.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
+        publishers.stream().filter(id -> id.isExpiredAt(overByMillis)).toList().forEach(this::forget);
+        if (publishers.size() < UNCHARGED_PUBLISHERS
+                || (publishers.size() < MAX_PUBLISHERS
+                        && session.interests.tryTake(InterestShares.PUBLISHER_ID_BYTES))) {
+            return true;
+        }
         PublisherId oldest = Collections.min(
                 publishers, Comparator.comparingLong(id -> id.rowKey().expiresAtMillis()));
         if (!oldest.isNamed()) {
+            // The new one takes over its part of the share.
             publishers.remove(oldest);
             shard.acknowledgements.remove(oldest, session);
         }
         return !oldest.isNamed();
+    }
+
+    private void forget(PublisherId publisher) {
+        if (publishers.size() > UNCHARGED_PUBLISHERS) {
+            session.interests.release(InterestShares.PUBLISHER_ID_BYTES);
+        }
+        publishers.remove(publisher);
+        shard.acknowledgements.remove(publisher, session);
     }
 
     /**
@@ -144,7 +164,6 @@ final class Publishing {
 
     void close() {
         intake.dropWaiting();
-        publishers.forEach(publisher -> shard.acknowledgements.remove(publisher, session));
-        publishers.clear();
+        List.copyOf(publishers).forEach(this::forget);
     }
 }

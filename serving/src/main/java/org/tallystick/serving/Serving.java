@@ -80,6 +80,7 @@ public final class Serving {
                 heights.raise(partition.partition(), certified.height());
             }
         }
+        var interestShares = new InterestShares(seat);
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(new Shard(
                     seat,
@@ -91,6 +92,7 @@ public final class Serving {
                     waits,
                     heights.copy(),
                     permissions,
+                    interestShares,
                     threads.size())));
         }
     }

@@ -19,6 +19,7 @@ public final class Session {
 
     final Shard shard;
     final AppId app;
+    final InterestShares.Account interests;
     final SessionReads reads;
     final Publishing publishing;
     final Subscriptions subscriptions;
@@ -40,6 +41,7 @@ public final class Session {
         this.app = app;
         this.revokedAtHeight = shard.permissions.revokedAt(app);
         this.link = link;
+        this.interests = shard.interestShares.accountOf(app);
         this.reads = new SessionReads(this);
         this.publishing = new Publishing(this, app);
         this.subscriptions = new Subscriptions(this);

@@ -30,6 +30,7 @@ public final class Shard {
     final Counters counters;
     final History history;
     final Permissions permissions;
+    final InterestShares interestShares;
     final DoorSizes doorSizes;
     final DiskReads promptReads;
     final DiskReads backlogReads;
@@ -67,8 +68,10 @@ public final class Shard {
             Waits waits,
             Heights heights,
             Permissions permissions,
+            InterestShares interestShares,
             int shardCount) {
         this.permissions = permissions;
+        this.interestShares = interestShares;
         this.inspector = inspector;
         this.host = host;
         this.thread = thread;

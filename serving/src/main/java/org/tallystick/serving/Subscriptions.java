@@ -43,6 +43,11 @@ final class Subscriptions {
             unsubscribe(partition);
             Problem problem =
                     byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWithReading(partition) : Problem.BUSY;
+            if (problem == null
+                    && isCharged(partition)
+                    && !session.interests.tryTake(InterestShares.SUBSCRIPTION_BYTES)) {
+                problem = Problem.BUSY;
+            }
             if (problem != null) {
                 session.send(new ToClient.Failed(request.id(), partition, problem));
                 continue;
@@ -56,6 +61,11 @@ final class Subscriptions {
         catchUp();
     }
 
+    /** Every client must be able to follow the governance log, whatever its member's other apps hold. */
+    private static boolean isCharged(int partition) {
+        return partition != Catalog.GOVERNANCE_PARTITION;
+    }
+
     void unsubscribe(int partition) {
         Subscription subscription = byPartition.remove(partition);
         if (subscription != null) {
@@ -63,6 +73,9 @@ final class Subscriptions {
             behind.remove(subscription);
             shard.feeds.remove(subscription);
             shard.counters.subscriptions.decrement();
+            if (isCharged(partition)) {
+                session.interests.release(InterestShares.SUBSCRIPTION_BYTES);
+            }
         }
     }
 
