@@ -13,6 +13,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.World;
@@ -48,7 +49,8 @@ class RenewalStormsTest {
         exchange.runUntil(traffic::hasAllTopics);
         Topic topic = traffic.topics().getFirst();
         exchange.conspiracy().recruit(exchange.member(dice.nextInt(MEMBERS)), dice.someOf(LIES, 0.5), 0.4);
-        exchange.conspiracy().targets(dice.shuffled(exchange.stage().auditor().cast().honest()));
+        exchange.conspiracy()
+                .targets(dice.shuffled(exchange.stage().auditor().cast().honest()));
         List<Sender> senders = Stream.generate(() -> new Sender(
                         exchange,
                         exchange.newApp(dice.nextInt(MEMBERS), "service"),
@@ -58,11 +60,16 @@ class RenewalStormsTest {
         long start = world.nowMicros();
         long end = start + LIFE.toSeconds() * 3 / 2 * World.SECOND;
         int[] sent = {0};
-        world.repeat(World.SECOND, () -> world.nowMicros() < end, () -> dice.oneOf(senders)
-                .send(topic, dice.nextInt(topic.partitionCount()), "service " + sent[0]++));
+        world.repeat(
+                World.SECOND,
+                () -> world.nowMicros() < end,
+                () -> dice.oneOf(senders).send(topic, dice.nextInt(topic.partitionCount()), "service " + sent[0]++));
 
-        // The first storm takes in the renewal. It may end in an outage that lasts until about the expiry, or well beyond.
+        // The first storm takes in the renewal. It may end in an outage that lasts until about the expiry, or well
+        // beyond.
         exchange.runFor(dice.nextLong(135, 150) * World.SECOND);
+        // One publisher hears of no acknowledgement until after the expiry, so it has logged messages that the proof must keep.
+        senders.getFirst().process.loseAnswers(answer -> answer instanceof ToClient.Logged);
         var first = new Storm(exchange, traffic);
         first.begin(false);
         exchange.runFor(dice.nextLong(5, 20) * World.SECOND);
@@ -77,8 +84,10 @@ class RenewalStormsTest {
         exchange.runFor(20 * World.SECOND);
         second.end();
         // A member that has lost its disk needs the liar's vote to rejoin.
-        exchange.conspiracy().setLying(exchange.honest().stream().noneMatch(it -> it.drives().hasLostVotes()));
+        exchange.conspiracy()
+                .setLying(exchange.honest().stream().noneMatch(it -> it.drives().hasLostVotes()));
         exchange.runFor(end - world.nowMicros());
+        senders.getFirst().process.loseAnswers(_ -> false);
 
         assertThat(exchange.reaches(() -> senders.stream().allMatch(Sender::isDone), 300 * World.SECOND))
                 .isTrue();
