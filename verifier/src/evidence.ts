@@ -24,6 +24,7 @@ function offenceOf(first: QuorumProof, second: QuorumProof, link: Header[], seat
   const [a, b] = [first.leaf, second.leaf];
   const attestations = [first, second].filter((proof) => proof.phase === ATTEST).length;
   must(a.partition === b.partition, "the votes are about different partitions");
+  must(a.view >> 40n === b.view >> 40n, "a recovery lies between the votes");
   const start = link[0];
   if (start) {
     must(attestations === 2, "only attestations can be linked");

@@ -60,13 +60,14 @@ final class GovernanceOptions {
 
     /** The number of the member whose authority key was given. */
     int memberIn(Roster roster) {
-        int member = roster.members().stream()
-                .map(Member::authority)
-                .toList()
-                .indexOf(authority().verifyingKey());
+        return memberOf(authority(), authorityFile(), roster);
+    }
+
+    static int memberOf(SigningKey authority, Path authorityFile, Roster roster) {
+        int member = roster.members().stream().map(Member::authority).toList().indexOf(authority.verifyingKey());
         if (member < 0) {
             throw new CommandException(
-                    authorityFile() + " is not the authority key of any member of the exchange " + roster.name()
+                    authorityFile + " is not the authority key of any member of the exchange " + roster.name()
                             + ", so nothing was done. A new key needs the roster that `tally roster update` writes.");
         }
         return member;

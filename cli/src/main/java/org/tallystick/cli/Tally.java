@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             ProposeCommand.class,
             ProposalCommand.class,
             LimitCommand.class,
+            RecoverCommand.class,
             NodeCommand.class
         },
         footer = {

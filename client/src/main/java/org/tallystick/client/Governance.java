@@ -10,6 +10,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Reading;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Decision;
@@ -82,6 +83,11 @@ public final class Governance {
     /** Begins the epoch that a passed proposal asks for. Any app may. A node whose keys it retires stops at once. */
     public CompletableFuture<Roster> enact(Enactment approved) {
         return client.call(() -> driver.engine.motions().enact(approved));
+    }
+
+    /** Puts an enacted recovery in the governance log. The record is long, so connect as a member's courier. */
+    public CompletableFuture<ApprovedRecovery> record(ApprovedRecovery recovery) {
+        return client.call(() -> driver.engine.motions().record(recovery));
     }
 
     private static int memberOf(SigningKey authority, Roster roster) {

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayDeque;
+import org.tallystick.consensus.durable.JournalRecord;
 
 /** What every part of a replica needs: who it is, the time, and the list of partitions to look at again. */
 final class Context {
@@ -23,6 +24,9 @@ final class Context {
 
     /** False until enough peers have said that this disk is not an old one. */
     boolean isDiskVouchedFor;
+
+    /** See {@link Recoveries}. */
+    JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
 
     /** The replica says nothing in a partition that was created above this height: see {@link GovernanceFollower}. */
     long sharedGovernanceHeight;

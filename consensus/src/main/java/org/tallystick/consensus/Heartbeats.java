@@ -41,6 +41,9 @@ final class Heartbeats {
 
     /** With nothing new to say, a few per silence are enough. */
     void send() {
+        if (context.recovery.isHalted()) {
+            return;
+        }
         boolean isFit = peers.claimsToBeFit();
         long accused = peers.accused();
         announcedAt = certified.hasUnannounced() ? context.now : announcedAt;
@@ -57,7 +60,9 @@ final class Heartbeats {
         number++;
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
-            var survey = peer.wantsSurvey ? new Heartbeat.Survey(peer.boot, peer.lastSeenBeforeThisBoot()) : null;
+            var survey = peer.wantsSurvey
+                    ? new Heartbeat.Survey(peer.boot, peer.lastSeenBeforeThisBoot(), context.recovery.enacted())
+                    : null;
             List<Height> heights = survey == null ? changed : certified.all();
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;

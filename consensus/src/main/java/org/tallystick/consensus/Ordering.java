@@ -254,7 +254,7 @@ final class Ordering {
     private void commit(Partition partition, Slot slot, Proofs proofs) {
         boolean shouldAttest = !slot.isAttested && partition.maySpeak();
         boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
-        if (!shouldAttest && !isCertified) {
+        if ((!shouldAttest && !isCertified) || context.recovery.enacted().givesUp(slot.leaf)) {
             return;
         }
         // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.

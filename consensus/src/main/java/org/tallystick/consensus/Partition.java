@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.TopicHistory;
@@ -45,6 +46,9 @@ final class Partition {
 
     /** True while it may have cast votes here that it no longer remembers. */
     boolean hasForgotten;
+    /** True until it holds the lock that the last recovery started it from. */
+    boolean lacksRecoveryBase;
+
     /** True if it started this view itself since its last restart, and so knows all that it proposed in it. */
     boolean mayPropose;
     /** After so many flushes its creation and its view are on the disk. A restart before then could lead this view again. */
@@ -86,6 +90,7 @@ final class Partition {
     private long preparedView;
     private long preparedHeight;
 
+    private long committedView;
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
@@ -117,6 +122,7 @@ final class Partition {
                 Objects.requireNonNullElse(stored.prepared(), Lock.at(genesis).leaf());
         preparedView = prepared.view();
         preparedHeight = prepared.height();
+        committedView = stored.committed() == null ? 0 : stored.committed().view();
         committedHeight = stored.committed() == null ? 0 : stored.committed().height();
         committedHash =
                 stored.committed() == null ? genesis.hash() : stored.committed().batchHash();
@@ -125,6 +131,34 @@ final class Partition {
             startFromLock();
         }
         inheritedHeight = 0;
+        followRecovery();
+    }
+
+    /**
+     * Moves to the first view of the last recovery, unless it is beyond that. Like view 0, that view has begun if the partition
+     * is empty. Otherwise it is like a view whose leader has restarted: the first work brings an ordinary view change.
+     */
+    void followRecovery() {
+        RecoveryBases recovery = context.recovery.enacted();
+        if (recovery.number() == 0) {
+            return;
+        }
+        long firstView = Succession.firstViewOf(recovery.number(), context.seat.size());
+        if (view < firstView) {
+            enter(firstView);
+            timers.viewEnteredAt = Context.NEVER;
+        }
+        if (committedHeight > certifiedHeight() && committedView < firstView) {
+            // The recovery may have given that batch up, and the replica must then be free to attest another.
+            committedHeight = certifiedHeight();
+            committedHash = chain.certified().hash();
+            context.outbox.record(new JournalRecord.Committed(new Leaf(id, 0, committedHeight, committedHash)));
+        }
+        RecoveryBases.Base base = recovery.of(id);
+        lacksRecoveryBase = !base.isCoveredBy(lock().leaf(), certifiedHeight());
+        if (view == firstView && !isStarted && base.height() == 0 && lockHeight == 0) {
+            startFrom(lock().leaf());
+        }
     }
 
     /** The governance log is kept for ever. */
@@ -199,7 +233,7 @@ final class Partition {
     }
 
     boolean maySpeak() {
-        return context.isDiskVouchedFor && !hasForgotten && isKnownToAQuorum();
+        return context.isDiskVouchedFor && !hasForgotten && !lacksRecoveryBase && isKnownToAQuorum();
     }
 
     /** Until then a batch would name a governance height below the partition's creation, and be rejected. */
@@ -276,6 +310,7 @@ final class Partition {
 
     void commit(Leaf leaf) {
         if (leaf.height() > committedHeight) {
+            committedView = leaf.view();
             committedHeight = leaf.height();
             committedHash = leaf.batchHash();
             context.outbox.record(new JournalRecord.Committed(leaf));

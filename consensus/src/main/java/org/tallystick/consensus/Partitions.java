@@ -41,7 +41,10 @@ final class Partitions {
         var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
         governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
-        if (governance != null && recovered.counter() == 0 && governance.leader() == context.self()) {
+        if (governance != null
+                && recovered.counter() == 0
+                && governance.isStarted()
+                && governance.leader() == context.self()) {
             // So that the next start is not taken for the first again.
             context.outbox.raiseCounter(1);
             governance.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
@@ -90,7 +93,8 @@ final class Partitions {
         for (Partition partition : create(batch, Map.of())) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
-            partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
+            partition.mayPropose =
+                    !partition.hasForgotten && partition.isStarted() && partition.leader() == context.self();
             partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
         }
         rights.onLearned(batch.height());

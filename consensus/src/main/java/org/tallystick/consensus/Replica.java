@@ -66,6 +66,7 @@ public final class Replica {
     private final HandOver handOver;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
+    private final Recoveries recoveries;
     private final Doubts doubts;
     private final Detective detective;
     private final Retirements retirements;
@@ -79,6 +80,7 @@ public final class Replica {
     /** @param boot a random number, new at each start */
     public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
+        context.recovery = recovered.recovery();
         partitions = new Partitions(context, recovered);
         var accusations = new Accusations(context);
         var patience = new Patience(context, accusations, recovered.counter() > 0);
@@ -105,6 +107,7 @@ public final class Replica {
         handBack = new HandBack(context, partitions, peers, viewChanges);
         handOver = new HandOver(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
+        recoveries = new Recoveries(context, partitions, peers);
         doubts = new Doubts(context, partitions, requests, viewChanges);
         retirements = new Retirements(context, partitions, peers, rounds, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
@@ -147,7 +150,9 @@ public final class Replica {
     public void onPeerMessage(Inspected inspected) {
         int sender = inspected.sender();
         learn(inspected.roster());
-        if (context.epochs.isRekeyedAfter(inspected.roster().epoch(), sender)) {
+        // A halted replica hears no survey, so it never speaks, and what it has reported stays all that it holds.
+        if (context.recovery.isHalted()
+                || context.epochs.isRekeyedAfter(inspected.roster().epoch(), sender)) {
             return;
         }
         Peer peer = peers.get(sender);
@@ -284,6 +289,7 @@ public final class Replica {
     private void onHeartbeat(Peer peer, Heartbeat heartbeat) {
         Heartbeat.Survey survey = heartbeats.receive(peer, heartbeat);
         if (survey != null) {
+            recoveries.onSurvey(peer.member, survey.recovery());
             amnesia.onSurvey(peer.member, survey);
         }
         catchUp.onHeights(peer, heartbeat.heights(), heartbeat.survey() != null);
@@ -349,6 +355,7 @@ public final class Replica {
             }
             amnesia.step();
             rejoins.step();
+            recoveries.step();
             detective.step();
             handBack.step();
             handOver.step();
@@ -359,6 +366,7 @@ public final class Replica {
         while (!context.changed.isEmpty()) {
             Partition partition = context.changed.removeFirst();
             partition.isChanged = false;
+            recoveries.speakIfCovered(partition);
             amnesia.rejoinIfSafe(partition);
             viewStarts.advance(partition);
             ordering.retry(partition);

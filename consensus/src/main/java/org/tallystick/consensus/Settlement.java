@@ -68,7 +68,8 @@ final class Settlement {
      * backs is shorter than the range or contradicts it, and may be dropped.
      */
     void skipTo(Partition partition, LogStart start, CertifiedRange next) {
-        if (!partition.agreesWithItsCommit(next.batches())) {
+        if (context.recovery.enacted().givesUp(next.certificate().leaf())
+                || !partition.agreesWithItsCommit(next.batches())) {
             return;
         }
         context.outbox.record(new JournalRecord.Skipped(start));
@@ -93,6 +94,9 @@ final class Settlement {
      */
     boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough) {
         Leaf leaf = proof.leaf();
+        if (proof.phase() == Phase.ATTEST && context.recovery.enacted().givesUp(leaf)) {
+            return false;
+        }
         noticeRival(partition, leaf);
         noticeContradiction(partition, proof, batches);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();

@@ -79,7 +79,7 @@ final class ViewStarts {
 
     /** If the batches do not reach this replica's chain, it is behind. Catch-up mends that, and it asks again. */
     void onLockChain(Partition partition, LockChain chain, int keysThrough) {
-        if (!partition.isStarted()) {
+        if (!partition.isStarted() || partition.lacksRecoveryBase) {
             settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough);
         }
     }

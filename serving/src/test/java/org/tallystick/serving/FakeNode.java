@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
@@ -139,7 +140,8 @@ final class FakeNode implements ServingHost, ShardThread {
                 .map(head -> new RecoveredPartition(
                         head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null, null))
                 .toList();
-        var recovered = new RecoveredState(0, false, List.of(), governance, partitions);
+        var recovered =
+                new RecoveredState(0, false, List.of(), governance, partitions, JournalRecord.RecoveryStatus.NONE);
         serving = new Serving(seat, recovered, inspector, history, this, List.of(this));
     }
 

@@ -30,6 +30,7 @@ final class Model {
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
     long counter;
     boolean hasAmnesia;
+    JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
 
     static final class Partition {
         final ModelLog log;
@@ -100,6 +101,7 @@ final class Model {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
+            case JournalRecord.RecoveryStatus status -> recovery = status;
         }
         partitions
                 .values()
@@ -123,6 +125,7 @@ final class Model {
     void assertRecovered(RecoveredState state) {
         assertThat(state.counter()).isEqualTo(counter);
         assertThat(state.hasAmnesia()).as("amnesia").isEqualTo(hasAmnesia);
+        assertThat(state.recovery()).isEqualTo(recovery);
         assertThat(state.witnessed()).containsExactlyElementsOf(witnessed.values());
         assertThat(hashes(state.governance()))
                 .isEqualTo(hashes(partitions.getOrDefault(0, new Partition(0)).log.batches));

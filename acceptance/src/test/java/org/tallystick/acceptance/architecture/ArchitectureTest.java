@@ -150,7 +150,15 @@ class ArchitectureTest {
         assertThat(shippedClassesThatUse(SigningKey.class, "sign"))
                 .extracting(name -> name.substring(name.lastIndexOf('.') + 1))
                 .containsExactlyInAnyOrder(
-                        "Envelope", "Authorship", "Credential", "Claim", "RosterSignature", "Vote", "WaitReport");
+                        "Envelope",
+                        "Authorship",
+                        "Credential",
+                        "Claim",
+                        "RosterSignature",
+                        "Vote",
+                        "WaitReport",
+                        "NodeReport",
+                        "ApprovedRecovery$Approval");
     }
 
     private static List<String> shippedClassesThatUse(Class<?> owner, String method) {

@@ -98,6 +98,38 @@ class ManyGroupsTest {
         assertThat(exchange.unexpectedExits()).isEmpty();
     }
 
+    @Test
+    void anAddedGroupThatLosesTwoOfItsFourDisksIsRecovered() throws Exception {
+        create("in-group-0");
+        create("in-group-1");
+        addAGroup();
+        assertThat(create("late").groups()).containsExactly(2);
+        publishAndRead("late");
+        added.forEach(TallyProcess::stop);
+        Files.move(folder.resolve("data-0"), folder.resolve("lost-0"));
+        Files.move(folder.resolve("data-1"), folder.resolve("lost-1"));
+
+        for (int member = 0; member < MEMBERS; member++) {
+            tally("recover report --number 1 " + member + ".json recovery").succeeded();
+        }
+        String sign = "recover sign recovery --roster exchange/roster.json --authority ";
+        tally(sign + exchange.folder().authorityFile(0)).failedSaying("pass --charters");
+        for (int member = 1; member < MEMBERS; member++) {
+            tally(sign + exchange.folder().authorityFile(member) + " --charters charters")
+                    .succeeded();
+        }
+        for (int member = 0; member < MEMBERS; member++) {
+            tally("recover enact " + member + ".json recovery").succeeded();
+            added.add(TallyProcess.tally(
+                    folder, Map.of("TALLY_JAVA_OPTS", "-Xms128m -Xmn64m"), "node " + member + ".json"));
+        }
+
+        publishAndRead("late");
+        tally("recover record recovery --authority " + exchange.folder().authorityFile(0))
+                .succeeded();
+        assertThat(tally("recover list").succeeded().out()).contains("Recovery 1 of group 2");
+    }
+
     private void addAGroup() throws IOException {
         for (int member = 0; member < MEMBERS; member++) {
             tally("keys node --peer-address " + FreePorts.next() + " --client-address " + FreePorts.next() + " --out "

@@ -17,6 +17,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it. */
@@ -58,6 +59,9 @@ final class Cursor {
     private long nextOffset;
 
     private long fromTimeMillis;
+
+    /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
+    private long lastRecovery;
 
     Cursor(Context context, Feed feed, TopicPartition name, int partition, Start start) {
         this.context = context;
@@ -156,9 +160,25 @@ final class Cursor {
     /**
      * Checks that a range is certified and is the next one.
      *
-     * @throws ClientException if the range is genuine but contradicts the saved position
+     * @throws ClientException if the range is genuine but contradicts the saved position, or shows that a recovery has given
+     *     up what was read
      */
     void verify(CertifiedRange range, int server) throws InvalidProofException {
+        long recovery = Succession.recoveryOf(range.certificate().leaf().view());
+        if (recovery > lastRecovery
+                && head != null
+                && range.partition() == partition
+                && range.first().height() == height + 1
+                && !head.isFollowedBy(range.first().header())) {
+            // The server is right, so another member would be no help.
+            context.verifier.verify(range);
+            throw diverged(Position.after(name, head));
+        }
+        verifyIsNext(range, server);
+        lastRecovery = Math.max(lastRecovery, recovery);
+    }
+
+    private void verifyIsNext(CertifiedRange range, int server) throws InvalidProofException {
         if (head != null && context.options.checksFewSignatures()) {
             context.verifier.verifyServedAfter(head, range, server);
             return;
@@ -240,6 +260,6 @@ final class Cursor {
                 Failure.DIVERGED,
                 "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
                         + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
-                        + " lied than the exchange tolerates. Nothing after it was read. Keep the position as evidence.");
+                        + " lied than the exchange tolerates, or a recovery gave those messages up (see `tally recover list`). Nothing after it was read. Keep the position as evidence.");
     }
 }

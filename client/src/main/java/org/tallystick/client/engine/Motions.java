@@ -13,6 +13,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Reading;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
@@ -89,6 +90,15 @@ public final class Motions {
                                         .equals(change))
                         .map(context.roster::mergedWith),
                 catalog -> record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
+    }
+
+    /** Completes once the log holds the recovery, whoever has put it there. */
+    public CompletableFuture<ApprovedRecovery> record(ApprovedRecovery recovery) {
+        return submit(
+                recovery,
+                "recovery",
+                catalog -> catalog.recoveries().of(recovery.plan()),
+                catalog -> recovery.objectionIn(catalog.roster()));
     }
 
     private static boolean isLastWord(Vote vote, Decision decision) {

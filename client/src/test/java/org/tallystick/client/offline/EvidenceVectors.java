@@ -36,6 +36,13 @@ final class EvidenceVectors extends Vector.Maker {
         valid("fork", good, "'name':'south-port','retired':false},{'member':3,'name':'shipping-line'");
         QuorumProof above = mint.votes(Phase.ATTEST, VIEW, third, 2, 3, 4);
         valid("fork-at-two-heights", file(mint, one, above, second, third), "'offence':'fork','group':0,'height':'1'");
+        long recovered = Succession.firstViewOf(1, 7);
+        QuorumProof afterRecovery = mint.votes(Phase.ATTEST, recovered, first, 2, 3, 4);
+        invalid("recovery-in-between", file(mint, one, afterRecovery), NO_CONFLICT);
+        valid(
+                "fork-after-a-recovery",
+                file(mint, mint.votes(Phase.ATTEST, recovered + 1, rival, 2, 3, 4), afterRecovery),
+                "'offence':'fork'");
         invalid("one-history", file(mint, other, above, second, third), NO_CONFLICT);
         invalid("link-missing", file(mint, one, above), NO_CONFLICT);
         invalid("link-starts-too-high", file(mint, other, above, third), NO_CONFLICT);

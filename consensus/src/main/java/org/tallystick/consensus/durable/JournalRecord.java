@@ -1,8 +1,12 @@
 package org.tallystick.consensus.durable;
 
 import java.util.BitSet;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -49,4 +53,33 @@ public sealed interface JournalRecord {
 
     /** Whether the replica has forgotten votes, and has yet to rejoin every partition. */
     record Amnesia(boolean isPresent) implements JournalRecord {}
+
+    /**
+     * The node's part in its group's recoveries. It replaces the last one.
+     *
+     * @param reportedFor the number of the last recovery for which it signed a report, or 0
+     * @param reportCounter the counter in that report
+     */
+    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted)
+            implements JournalRecord, Encodable {
+        public static final RecoveryStatus NONE = new RecoveryStatus(0, 0, RecoveryBases.NONE);
+
+        /** True from a report until that recovery, or a later one, is enacted. */
+        public boolean isHalted() {
+            return reportedFor > enacted.number();
+        }
+
+        public RecoveryStatus withEnacted(RecoveryBases later) {
+            return new RecoveryStatus(reportedFor, reportCounter, later);
+        }
+
+        public static RecoveryStatus read(ByteReader in) {
+            return new RecoveryStatus(in.u32(), in.u64(), RecoveryBases.read(in));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u32(reportedFor).i64(reportCounter).put(enacted);
+        }
+    }
 }

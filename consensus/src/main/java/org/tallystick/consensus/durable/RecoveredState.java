@@ -17,6 +17,8 @@ public record RecoveredState(
         boolean hasAmnesia,
         List<Signed<Statement.Progress>> witnessed,
         List<Batch> governance,
-        List<RecoveredPartition> partitions) {
-    public static final RecoveredState EMPTY = new RecoveredState(0, false, List.of(), List.of(), List.of());
+        List<RecoveredPartition> partitions,
+        JournalRecord.RecoveryStatus recovery) {
+    public static final RecoveredState EMPTY =
+            new RecoveredState(0, false, List.of(), List.of(), List.of(), JournalRecord.RecoveryStatus.NONE);
 }

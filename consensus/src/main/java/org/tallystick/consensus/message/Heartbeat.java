@@ -33,15 +33,23 @@ public record Heartbeat(
      *
      * @param askerBoot shows that it was made after the asker started
      * @param lastSeen the highest counter that the asker signed before that start
+     * @param recovery the last that the sender has enacted
      */
-    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen) implements Encodable {
+    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen, RecoveryBases recovery)
+            implements Encodable {
+        /** From a node that knows of no recovery. */
+        public Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen) {
+            this(askerBoot, lastSeen, RecoveryBases.NONE);
+        }
+
         static Survey read(ByteReader in) {
-            return new Survey(in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)));
+            return new Survey(
+                    in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)), RecoveryBases.read(in));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(askerBoot).optional(lastSeen);
+            out.i64(askerBoot).optional(lastSeen).put(recovery);
         }
     }
 

@@ -15,6 +15,10 @@ public enum Purpose {
     CHARTER("charter"),
     /** A member's approval or rejection of a motion. */
     VOTE("vote"),
+    /** A node's word on what it holds, for a recovery. */
+    REPORT("report"),
+    /** A member's consent to a recovery. */
+    RECOVERY("recovery"),
     /** A member's word that an app is its own. */
     CREDENTIAL("credential"),
     /** A member's word that it agrees to a roster. */

@@ -19,7 +19,8 @@ public final class Sha256 {
         CHECKED_SIGNATURE,
         CHECKPOINT,
         ADDRESSES,
-        MOTION
+        MOTION,
+        RECOVERY
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

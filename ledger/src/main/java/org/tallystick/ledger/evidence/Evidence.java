@@ -108,7 +108,9 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
     private @Nullable Offence conflict() {
         Leaf one = first.leaf();
         Leaf other = second.leaf();
-        if (one.partition() != other.partition()) {
+        // A recovery can give up attested batches, and honest members then attest others at the same heights.
+        if (one.partition() != other.partition()
+                || Succession.recoveryOf(one.view()) != Succession.recoveryOf(other.view())) {
             return null;
         }
         boolean areRivals = link.isEmpty()

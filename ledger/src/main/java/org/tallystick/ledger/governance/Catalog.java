@@ -39,6 +39,7 @@ public final class Catalog {
     private final Topics topics = new Topics();
     private final Rules rules = new Rules();
     private final Revocations revocations = new Revocations();
+    private final RecoveryLog recoveries = new RecoveryLog();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     private Roster roster;
@@ -82,6 +83,7 @@ public final class Catalog {
             case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
             case Propose.TYPE -> parse(record, Propose::read, decisions::open);
             case Vote.TYPE -> parse(record, Vote::read, decisions::vote);
+            case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
             default -> "it is no governance command";
         };
     }
@@ -171,6 +173,10 @@ public final class Catalog {
 
     public Revocations revocations() {
         return revocations;
+    }
+
+    public RecoveryLog recoveries() {
+        return recoveries;
     }
 
     public Decisions decisions() {

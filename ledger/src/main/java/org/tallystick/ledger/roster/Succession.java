@@ -2,7 +2,20 @@ package org.tallystick.ledger.roster;
 
 /** Who leads a partition in a view. Each partition has its own order, so a failed member's load spreads over all. */
 public final class Succession {
+    /** Each recovery has its own 2^40 views. Honest members ask for a few views at a time, so they never use them up. */
+    private static final int VIEW_BITS_PER_RECOVERY = 40;
+
     private Succession() {}
+
+    /** The number of the last recovery before this view, or 0 if there was none. */
+    public static long recoveryOf(long view) {
+        return view >> VIEW_BITS_PER_RECOVERY;
+    }
+
+    /** The view in which a recovery puts every partition: the lowest of its own that the first choice leads. */
+    public static long firstViewOf(int recovery, int size) {
+        return (((long) recovery << VIEW_BITS_PER_RECOVERY) + size - 1) / size * size;
+    }
 
     /** Every {@code size} consecutive views visit each member once, and the first choice leads at multiples of it. */
     public static int leader(int partition, long view, int size) {

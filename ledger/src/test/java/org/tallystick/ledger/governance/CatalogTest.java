@@ -94,6 +94,34 @@ class CatalogTest {
                 .isTrue();
     }
 
+    @Test
+    void aRecoveryIsListedOnceAndOnlyIfAQuorumHasSignedThatVeryPlan() {
+        RecoveryPlan plan = recoveryPlan(1);
+        ApprovedRecovery good = approved(plan, 5);
+
+        apply(approved(plan, 4), new ApprovedRecovery(recoveryPlan(2), good.approvals()));
+        assertThat(catalog.recoveries().all()).isEmpty();
+
+        apply(good, approved(plan, 6));
+        assertThat(catalog.recoveries().all()).containsExactly(good);
+    }
+
+    private RecoveryPlan recoveryPlan(int number) {
+        List<RecoveryPlan.Reporter> reporters = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new RecoveryPlan.Reporter(member, 1, founding.exchange()))
+                .toList();
+        return new RecoveryPlan(0, number, reporters, founding.exchange(), 0, List.of());
+    }
+
+    private ApprovedRecovery approved(RecoveryPlan plan, int signers) {
+        return new ApprovedRecovery(
+                plan,
+                IntStream.range(0, signers)
+                        .mapToObj(member -> ApprovedRecovery.Approval.sign(
+                                founding.exchange(), authorities.get(member), member, plan))
+                        .toList());
+    }
+
     private List<Topic> apply(Encodable... commands) {
         return catalog.apply(batchOf(commands));
     }

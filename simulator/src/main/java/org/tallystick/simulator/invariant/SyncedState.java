@@ -85,7 +85,7 @@ final class SyncedState {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
-            case JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Amnesia _, JournalRecord.RecoveryStatus _, JournalRecord.Skipped _ -> {}
         }
     }
 

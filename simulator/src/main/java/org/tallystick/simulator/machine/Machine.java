@@ -3,10 +3,13 @@ package org.tallystick.simulator.machine;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.DoorSizes;
@@ -17,6 +20,7 @@ import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.BatchLocation;
 import org.tallystick.storage.StorageException;
+import org.tallystick.storage.Store;
 
 /** One member's computer. It outlives the node processes that run on it. */
 public final class Machine {
@@ -61,6 +65,20 @@ public final class Machine {
             }
             hasRun = true;
             guard(() -> process = new NodeProcess(stage, this));
+        }
+    }
+
+    /** Runs an operator's tool on the disk, as {@code tally recover} does. A node that is running is killed first. */
+    public <T> T whileStopped(Function<StoppedReplica, T> tool) {
+        kill();
+        Store store = drives.openStore(Runnable::run, _ -> {});
+        RecoveredState recovered = store.recovered();
+        drives.onRecovered(recovered);
+        try {
+            var seatNow = new Seat(drives.roster(), group(), member());
+            return tool.apply(new StoppedReplica(seatNow, recovered, records -> drives.append(store, records), store));
+        } finally {
+            drives.crash(true);
         }
     }
 

@@ -33,6 +33,7 @@ public final class RecordCodec {
     private static final int SKIPPED = 10;
     private static final int PREPARED_LAST_HELD = 11;
     private static final int COMMITTED_LAST_LOCKED = 12;
+    private static final int RECOVERY_STATUS = 20;
 
     private final PublisherNumbers publishers;
     private @Nullable Batch lastHeld;
@@ -90,6 +91,7 @@ public final class RecordCodec {
             case JournalRecord.Counter counter -> out.u8(COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
             case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
+            case JournalRecord.RecoveryStatus status -> out.u8(RECOVERY_STATUS).put(status);
             case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
                 throw new AssertionError();
         }
@@ -128,6 +130,7 @@ public final class RecordCodec {
             case COUNTER -> new JournalRecord.Counter(in.i64());
             case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case AMNESIA -> new JournalRecord.Amnesia(in.bool());
+            case RECOVERY_STATUS -> JournalRecord.RecoveryStatus.read(in);
             default -> readProof(type, in);
         };
         remember(record);

@@ -53,6 +53,7 @@ final class JournalState {
     private FrameHeader lastFrame;
     private long counter;
     private boolean hasAmnesia;
+    private JournalRecord.RecoveryStatus recovery;
 
     JournalState(Roster roster, int blockBytes, StateImage image) {
         this.exchange = roster.exchange();
@@ -61,6 +62,7 @@ final class JournalState {
         lastFrame = image.lastFrame();
         counter = image.header.counter();
         hasAmnesia = image.header.hasAmnesia();
+        recovery = image.header.recovery();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
         image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
         image.publishers.forEach(publishers::assign);
@@ -108,6 +110,7 @@ final class JournalState {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
+            case JournalRecord.RecoveryStatus status -> recovery = status;
             case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
                 throw new AssertionError();
         }
@@ -208,7 +211,7 @@ final class JournalState {
             blocks.clear();
         }
         var header = new StateImage.Header(
-                lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()));
+                lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()), recovery);
         return new TakenImage(header, publishers.all(), List.copyOf(governance), buffer, all, heights);
     }
 
@@ -226,6 +229,7 @@ final class JournalState {
                 List.copyOf(governance),
                 inOrder().stream()
                         .map(partition -> partition.recovered(publishers))
-                        .toList());
+                        .toList(),
+                recovery);
     }
 }

@@ -1,6 +1,7 @@
 package org.tallystick.storage.state;
 
 import java.util.List;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
@@ -12,8 +13,11 @@ import org.tallystick.storage.journal.FrameHeader;
 
 /** All that the journal added up to after one frame: the contents of a state file. */
 public final class StateImage {
-    public static final StateImage EMPTY =
-            new StateImage(new Header(FrameHeader.NONE, 0, false, 0, List.of()), List.of(), List.of(), List.of());
+    public static final StateImage EMPTY = new StateImage(
+            new Header(FrameHeader.NONE, 0, false, 0, List.of(), JournalRecord.RecoveryStatus.NONE),
+            List.of(),
+            List.of(),
+            List.of());
 
     final Header header;
     final List<PublisherId> publishers;
@@ -25,7 +29,8 @@ public final class StateImage {
             long counter,
             boolean hasAmnesia,
             long newestCheckpointMillis,
-            List<Signed<Statement.Progress>> witnessed)
+            List<Signed<Statement.Progress>> witnessed,
+            JournalRecord.RecoveryStatus recovery)
             implements Encodable {
         static Header read(ByteReader in) {
             return new Header(
@@ -33,7 +38,8 @@ public final class StateImage {
                     in.i64(),
                     in.bool(),
                     in.u64(),
-                    in.list(256, _ -> Signed.read(in, Statement.Progress.class)));
+                    in.list(256, _ -> Signed.read(in, Statement.Progress.class)),
+                    JournalRecord.RecoveryStatus.read(in));
         }
 
         @Override
@@ -42,7 +48,8 @@ public final class StateImage {
                     .i64(counter)
                     .bool(hasAmnesia)
                     .i64(newestCheckpointMillis)
-                    .list(witnessed);
+                    .list(witnessed)
+                    .put(recovery);
         }
     }
 

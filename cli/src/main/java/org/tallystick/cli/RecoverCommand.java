@@ -1,0 +1,142 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.recovery.NodeRecovery;
+import org.tallystick.node.recovery.RecoveryFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "recover",
+        description = {
+            "Resume publishing after too many nodes of one group have lost or restored their disks.",
+            "The members pass one folder around, and a quorum of their authorities signs. Read docs/recovery.md first."
+        },
+        synopsisSubcommandLabel = "STEP",
+        subcommands = RecoverSignCommand.class)
+final class RecoverCommand {
+    static final String FOLDER = "The recovery's folder, with the other members' files.";
+    private static final String CONFIG = "The configuration of the node, which must be stopped.";
+
+    @Command(
+            description =
+                    "1. Each operator: write the node's report. The node then votes on nothing until a recovery is enacted.")
+    void report(
+            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
+            @Parameters(paramLabel = "FOLDER", description = "Where to write it.") Path folder,
+            @Option(
+                            names = "--number",
+                            paramLabel = "N",
+                            required = true,
+                            description =
+                                    "The same for all members, and above that of any earlier attempt. The first is 1.")
+                    int number)
+            throws IOException {
+        NodeRecovery node = nodeOf(config, folder);
+        Digest hash = node.report(number);
+        System.out.println("Wrote " + node.reportFile() + ", report " + hash + ". Send it to every member.\n"
+                + "This node will not vote until recovery " + number
+                + ", or a later one, is enacted on it. Meanwhile you can start it to serve readers.");
+    }
+
+    @Command(description = "Only if `sign` asks for it: write the batches that this node holds and too few others do.")
+    void supply(
+            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)
+            throws IOException {
+        NodeRecovery node = nodeOf(config, folder);
+        long bytes = node.supply();
+        System.out.println(
+                "Wrote " + node.batchesFile() + ", " + Text.count(bytes, "byte") + ". Send it to every member.");
+    }
+
+    @Command(
+            description =
+                    "3. Each operator, also of a node that did not report: apply the signed recovery to the node's data.")
+    void enact(
+            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)
+            throws IOException {
+        NodeRecovery.Enacted enacted = nodeOf(config, folder).enact();
+        System.out.println("Recovery " + enacted.plan().number() + " of group "
+                + enacted.plan().group() + " is enacted on this node, by plan "
+                + enacted.plan().fingerprint() + ".");
+        if (!enacted.isExcused()) {
+            System.out.println(
+                    "This run excuses no forgotten votes, because the plan holds no waiting report of this very disk."
+                            + " If the node has forgotten any, it rejoins in the ordinary way.");
+        }
+        System.out.println("Start the node. Once publishing has resumed, one member runs `tally recover record`.");
+    }
+
+    @Command(description = "4. Any one member, once publishing has resumed: put the recovery in the governance log.")
+    void record(
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder, @Mixin GovernanceOptions governance)
+            throws IOException {
+        // The record is longer than an ordinary app may log.
+        var _ = governance.authority();
+        try (TallyClient client = governance.connect()) {
+            Roster roster = GovernanceSource.valueOf(
+                    client.governance().read(Catalog::roster).join());
+            RecoveryPlan plan = client.governance()
+                    .record(new RecoveryFolder(folder, roster).approvedRecovery())
+                    .join()
+                    .plan();
+            System.out.println(
+                    "Recovery " + plan.number() + " of group " + plan.group() + " is in the governance log.");
+        }
+    }
+
+    @Command(description = "Show the recoveries in the governance log, who was missing from each, and what was lost.")
+    void list(@Mixin GovernanceOptions governance) {
+        List<String> lines = governance.read(catalog -> catalog.recoveries().all().stream()
+                .flatMap(recovery -> describe(recovery, catalog).stream())
+                .toList());
+        System.out.println(lines.isEmpty() ? "The governance log holds no recovery." : String.join("\n", lines));
+    }
+
+    private static List<String> describe(ApprovedRecovery recovery, Catalog catalog) {
+        RecoveryPlan plan = recovery.plan();
+        Roster roster = catalog.roster();
+        List<Integer> signers = recovery.approvals().stream()
+                .map(ApprovedRecovery.Approval::member)
+                .toList();
+        List<Integer> missing = plan.missingIn(roster);
+        var lines = new ArrayList<>(List.of(
+                "Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint(),
+                "  Signed by: " + Text.memberNames(roster, signers),
+                "  Missing reports: " + (missing.isEmpty() ? "none" : Text.memberNames(roster, missing)),
+                "  Partitions with a loss: " + plan.lossCount()));
+        for (RecoveryPlan.Loss loss : plan.losses()) {
+            String topic = catalog.topicOf(loss.partition())
+                    .map(found -> " (" + found.name() + "/" + (loss.partition() - found.firstPartition()) + ")")
+                    .orElse("");
+            lines.add("  " + describe(loss) + topic);
+        }
+        return lines;
+    }
+
+    static String describe(RecoveryPlan.Loss loss) {
+        return "LOSS  kept to height " + loss.keptHeight() + ", though a quorum voted for height " + loss.provenHeight()
+                + ", in "
+                + (loss.partition() == Catalog.GOVERNANCE_PARTITION
+                        ? "the governance log"
+                        : "partition ID " + loss.partition());
+    }
+
+    private static NodeRecovery nodeOf(Path config, Path folder) {
+        return new NodeRecovery(NodeConfig.read(config), folder, note -> System.err.println(Text.printable(note)));
+    }
+}

@@ -1,0 +1,166 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.recovery.RecoveryReview;
+import org.tallystick.transport.config.CharterFile;
+import org.tallystick.transport.config.RosterFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sign",
+        description =
+                "2. Each member, offline: check the reports, work out the plan, and sign it with the authority key.")
+final class RecoverSignCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FOLDER", description = RecoverCommand.FOLDER)
+    private Path folder = Path.of("");
+
+    @Option(names = "--authority", paramLabel = "FILE", required = true, description = "Your member's authority key.")
+    private Path authorityFile = Path.of("");
+
+    @Option(
+            names = "--roster",
+            paramLabel = "FILE",
+            required = true,
+            description = "Your own copy, of the latest epoch.")
+    private Path rosterFile = Path.of("");
+
+    @Option(
+            names = "--charters",
+            paramLabel = "DIR",
+            description = "The charters, for a group that was added after the founding.")
+    private @Nullable Path charters;
+
+    @Option(
+            names = "--without",
+            paramLabel = "MEMBER",
+            split = ",",
+            description = "Sign although this member's report or batches cannot be had. What it alone holds is lost.")
+    private List<String> without = new ArrayList<>();
+
+    @Option(names = "--check", description = "Only show the plan, to compare its fingerprint with the other members.")
+    private boolean checksOnly;
+
+    @Override
+    public Integer call() throws IOException {
+        Roster roster = RosterFile.readSigned(rosterFile);
+        SigningKey authority = RosterCommand.readAuthority(authorityFile);
+        int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
+        var review = new RecoveryReview(folder, group -> withGroup(roster, group), signer, receipts(roster));
+        show(review, roster);
+        requireComplete(review, roster, signer);
+        if (checksOnly) {
+            System.out.println(
+                    "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
+            return 0;
+        }
+        rememberPlan(review.plan(), roster);
+        Path approval = review.sign(authority);
+        System.out.println("Wrote " + approval + ". Send it to every member. This plan has "
+                + review.approvers().size() + " approvals here, and needs "
+                + roster.group(0).quorum() + ".");
+        return 0;
+    }
+
+    private Roster withGroup(Roster roster, int group) {
+        if (group < roster.groups().size()) {
+            return roster;
+        }
+        if (charters == null) {
+            throw new CommandException(
+                    "Nothing was signed. Group " + group + " is not a founding one, so pass --charters DIR.");
+        }
+        return CharterFile.addTo(roster, charters, group);
+    }
+
+    private List<CertifiedHeader> receipts(Roster roster) throws IOException {
+        var proofs = new ArrayList<CertifiedHeader>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.receipt")) {
+            for (Path file : files) {
+                try {
+                    proofs.add(Receipt.verified(Files.readAllBytes(file), roster)
+                            .proof()
+                            .batch());
+                } catch (InvalidProofException e) {
+                    System.err.println(Text.printable(file + " is left out, because " + e.getMessage() + "."));
+                }
+            }
+        }
+        return proofs;
+    }
+
+    private static void show(RecoveryReview review, Roster roster) {
+        RecoveryPlan plan = review.plan();
+        System.out.println("Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint());
+        var table = new Table("MEMBER", "REPORT", "PROBLEM");
+        for (int member = 0; member < roster.members().size(); member++) {
+            table.add(
+                    roster.memberName(member),
+                    plan.reporter(member)
+                            .map(reporter -> reporter.report().toString())
+                            .orElse("-"),
+                    Text.printable(review.shortcomings().getOrDefault(member, "")));
+        }
+        table.print();
+        review.losses().forEach(loss -> System.out.println(RecoverCommand.describe(loss)));
+        System.out.println("Partitions with batches: " + review.partitions() + ". Partitions with a loss: "
+                + plan.lossCount() + ".");
+    }
+
+    /** Each member that the plan does without must be named, so that a liar's gap cannot hide an honest member's. */
+    private void requireComplete(RecoveryReview review, Roster roster, int signer) {
+        if (review.shortcomings().containsKey(signer)) {
+            throw new CommandException(
+                    "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
+                            + " run `tally recover supply` there. If not, check that your roster is of the latest epoch.");
+        }
+        int quorum = roster.group(0).quorum();
+        if (review.plan().reporters().size() < quorum) {
+            throw new CommandException("Nothing was signed. A recovery needs the reports of at least " + quorum
+                    + " members, and should have all.");
+        }
+        var unnamed = new ArrayList<>(review.shortcomings().keySet());
+        unnamed.removeAll(without.stream()
+                .map(name -> ProfileOptions.memberNamed(roster, name))
+                .toList());
+        if (!unnamed.isEmpty()) {
+            String names = Text.memberNames(roster, unnamed);
+            throw new CommandException(
+                    "Nothing was signed, because the plan may lose acknowledged messages that these hold: " + names
+                            + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. Only if"
+                            + " that cannot be had, add --without " + names.replace(" ", "") + ".");
+        }
+    }
+
+    /** Any two quorums share an honest authority. So if each signs one plan for a number, only one plan can be enacted under it. */
+    private void rememberPlan(RecoveryPlan plan, Roster roster) throws IOException {
+        Path signed = authorityFile.resolveSibling(authorityFile.getFileName() + ".recoveries");
+        String subject = roster.exchange() + " " + plan.group() + " " + plan.number() + " ";
+        String line = subject + plan.fingerprint();
+        List<String> earlier = Files.exists(signed) ? Files.readAllLines(signed) : List.of();
+        if (earlier.stream().anyMatch(other -> other.startsWith(subject) && !other.equals(line))) {
+            throw new CommandException(
+                    "Nothing was signed. As " + signed + " shows, this key has signed another plan for recovery "
+                            + plan.number() + ". To change the plan, all members report again with a higher number.");
+        }
+        if (!earlier.contains(line)) {
+            Files.writeString(
+                    signed, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package org.tallystick.consensus.recovery;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.Verifier;
+
+/**
+ * Enacts a recovery on a stopped node. Give it all supplied batches, then all reports, and finish. It stores what leads from the
+ * node's own log to the bases. A node that is below a floor can take nothing there, and catches up once it runs.
+ *
+ * <p>A crash before the end leaves the node halted, with some more proven batches. The enactment is then simply run again.
+ */
+public final class RecoveryImport {
+    private static final int SYNC_BYTES = 4 * Limits.MIB;
+
+    private final Seat seat;
+    private final RecoveryBases bases;
+    private final Map<Integer, ChainHead> heads;
+    private final Journal journal;
+    private final List<JournalRecord> lastRecords;
+    private final Verifier verifier;
+    private final Set<Integer> locked = new HashSet<>();
+    private List<JournalRecord> waiting = new ArrayList<>();
+    private long waitingBytes;
+
+    RecoveryImport(
+            Seat seat,
+            RecoveryBases bases,
+            Map<Integer, ChainHead> heads,
+            Journal journal,
+            List<JournalRecord> lastRecords) {
+        this.seat = seat;
+        this.bases = bases;
+        this.heads = heads;
+        this.journal = journal;
+        this.lastRecords = lastRecords;
+        verifier = RecoveryPlanner.verifierFor(seat.roster(), seat.groupId());
+    }
+
+    public void addSupplied(SuppliedRange next) throws InvalidProofException {
+        CertifiedRange range = next.range();
+        ChainHead head = headOf(range.partition());
+        List<Batch> fresh = next.after(head);
+        if (fresh.isEmpty() || bases.givesUp(range.certificate().leaf())) {
+            return;
+        }
+        next.verify(verifier, seat.groupId());
+        LogStart start = next.jumpFrom(head);
+        if (start != null) {
+            waiting.add(new JournalRecord.Skipped(start));
+        }
+        store(fresh, range.certificate());
+    }
+
+    /** Takes those of the report's locks that are bases. Each proves itself, so it does not matter who signed the report. */
+    public void addLocks(NodeReport report) throws InvalidProofException {
+        for (NodeReport.Claim claim : report.claims()) {
+            LockChain lock = claim.lock();
+            if (lock != null
+                    && !locked.contains(claim.partition())
+                    && bases.of(claim.partition())
+                            .equals(RecoveryBases.Base.of(lock.proof().leaf()))) {
+                claim.verify(verifier, seat.groupId());
+                List<Batch> fresh = SuppliedRange.continuing(headOf(claim.partition()), lock.batches());
+                if (!fresh.isEmpty()) {
+                    locked.add(claim.partition());
+                    store(fresh, lock.proof());
+                }
+            }
+        }
+    }
+
+    private ChainHead headOf(int partition) {
+        return heads.getOrDefault(partition, ChainHead.genesis(seat.roster().exchange(), partition));
+    }
+
+    private void store(List<Batch> batches, QuorumProof proof) {
+        for (Batch batch : batches) {
+            waiting.add(new JournalRecord.Held(batch));
+            waitingBytes += batch.sizeBytes();
+        }
+        waiting.add(new JournalRecord.Adopted(proof.bare()));
+        if (proof.phase() == Phase.ATTEST) {
+            heads.put(proof.leaf().partition(), batches.getLast().head());
+        }
+        if (waitingBytes >= SYNC_BYTES) {
+            sync();
+        }
+    }
+
+    private void sync() {
+        journal.appendAndSync(waiting);
+        waiting = new ArrayList<>();
+        waitingBytes = 0;
+    }
+
+    /** Returns true if the node may vote as soon as it holds the bases, and false if the recovery excuses nothing that it forgot. */
+    public boolean finish() {
+        waiting.addAll(lastRecords);
+        sync();
+        return lastRecords.contains(new JournalRecord.Amnesia(false));
+    }
+}

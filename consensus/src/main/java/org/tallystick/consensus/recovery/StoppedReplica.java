@@ -1,0 +1,196 @@
+package org.tallystick.consensus.recovery;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.Anchors;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Succession;
+
+/** The disk of a node that is not running, as a recovery reads and changes it. Make one for each step. */
+public final class StoppedReplica {
+    private static final int RANGE_BYTES = Limits.MIB;
+
+    private final Seat seat;
+    private final JournalRecord.RecoveryStatus status;
+    private final long counter;
+    private final Journal journal;
+    private final History history;
+    private final Anchors anchors;
+
+    /** Those that its group orders. */
+    private final List<RecoveredPartition> partitions;
+
+    public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
+        this.seat = seat;
+        this.journal = journal;
+        this.history = history;
+        status = recovered.recovery();
+        counter = recovered.counter();
+        anchors = new Anchors(history, seat::roster);
+        partitions = recovered.partitions().stream()
+                .filter(stored -> seat.ordersGovernance() || stored.partition() != Catalog.GOVERNANCE_PARTITION)
+                .sorted(Comparator.comparingInt(RecoveredPartition::partition))
+                .toList();
+    }
+
+    public JournalRecord.RecoveryStatus status() {
+        return status;
+    }
+
+    /** Halts the node, durably, and only then signs. Asking again for the same number gives the same report. */
+    public NodeReport.WithSignature report(int number, SigningKey nodeKey, long wallMillis) {
+        RecoveryPlan.requireNumber(number);
+        long used = Math.max(
+                status.isHalted() ? status.reportedFor() - 1 : status.enacted().number(),
+                Succession.recoveryOf(partitions.stream()
+                        .mapToLong(RecoveredPartition::view)
+                        .max()
+                        .orElse(0)));
+        if (number <= used) {
+            throw new RecoveryRefusedException(
+                    "Nothing was done. This node has been through a recovery with that number, or"
+                            + " has reported for a later one. Agree with the other members on a number of at least "
+                            + (used + 1) + ".");
+        }
+        int keyEpoch = seat.roster().keyEpoch(seat.groupId(), seat.member());
+        long reportCounter = number == status.reportedFor()
+                ? status.reportCounter()
+                : Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis));
+        List<NodeReport.Claim> claims = partitions.stream()
+                .filter(stored -> stored.lock() != null)
+                .map(this::claimOf)
+                .toList();
+        journal.appendAndSync(List.of(new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted())));
+        return new NodeReport(seat.groupId(), seat.member(), number, reportCounter, claims)
+                .signedBy(nodeKey, seat.roster().exchange());
+    }
+
+    private NodeReport.Claim claimOf(RecoveredPartition stored) {
+        QuorumProof lock = Objects.requireNonNull(stored.lock());
+        ChainHead head = headOf(stored);
+        var held = new HashMap<Digest, Batch>();
+        stored.held().forEach(batch -> held.put(batch.hash(), batch));
+        var path = new ArrayList<Batch>();
+        for (Batch batch = held.get(lock.leaf().batchHash());
+                batch != null;
+                batch = held.get(batch.header().parent())) {
+            path.addFirst(batch);
+        }
+        List<Batch> above = SuppliedRange.continuing(head, path);
+        return new NodeReport.Claim(
+                stored.partition(), headProofOf(head), above.isEmpty() ? null : new LockChain(lock, above));
+    }
+
+    private ChainHead headOf(RecoveredPartition stored) {
+        return Objects.requireNonNullElse(
+                stored.certified(), ChainHead.genesis(seat.roster().exchange(), stored.partition()));
+    }
+
+    private @Nullable CertifiedHeader headProofOf(ChainHead head) {
+        if (head.height() == 0) {
+            return null;
+        }
+        CertifiedRange last = read(head.partition(), head.height() - 1);
+        return CertifiedHeader.of(last, last.batches().size() - 1);
+    }
+
+    private CertifiedRange read(int partition, long afterHeight) {
+        return anchors.addTo(history.read(partition, afterHeight, RANGE_BYTES)
+                .orElseThrow(() -> new DamagedHistoryException("A batch below the head is missing", null)));
+    }
+
+    /** Hands out the certified batches that lie above the floors of these reports. */
+    public void supply(RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+        for (RecoveredPartition stored : partitions) {
+            int partition = stored.partition();
+            for (long height = reports.floorHeight(partition); height < history.height(partition); ) {
+                LogStart start = height < history.startHeight(partition)
+                        ? history.logStart(partition).orElseThrow()
+                        : null;
+                CertifiedRange range = read(
+                        partition, start == null ? height : start.snapshot().height());
+                out.accept(new SuppliedRange(start, range));
+                height = range.last().height();
+            }
+        }
+    }
+
+    /** Checks that this node may enact the recovery. Nothing is written until the result is used. */
+    public RecoveryImport enact(ApprovedRecovery recovery, RecoveryBases bases) {
+        RecoveryPlan plan = recovery.plan();
+        String objection = objectionTo(recovery, bases);
+        if (objection != null) {
+            throw new RecoveryRefusedException("Nothing was done, because " + objection + ".");
+        }
+        var heads = new HashMap<Integer, ChainHead>();
+        for (RecoveredPartition stored : partitions) {
+            heads.put(stored.partition(), headOf(stored));
+            requireKept(stored, bases);
+        }
+        var records = new ArrayList<JournalRecord>(List.of(status.withEnacted(bases)));
+        // Only the very disk that made the report is excused, and only once. Any other may have voted in the new views.
+        if (status.isHalted()
+                && plan.number() == status.reportedFor()
+                && plan.reporter(seat.member())
+                        .filter(own -> own.counter() == status.reportCounter())
+                        .isPresent()) {
+            records.add(new JournalRecord.Counter(status.reportCounter()));
+            records.add(new JournalRecord.Amnesia(false));
+        }
+        return new RecoveryImport(seat, bases, heads, journal, records);
+    }
+
+    private @Nullable String objectionTo(ApprovedRecovery recovery, RecoveryBases bases) {
+        RecoveryPlan plan = recovery.plan();
+        int latest = Math.max(status.reportedFor(), status.enacted().number());
+        if (plan.group() != seat.groupId()) {
+            return "the recovery is for group " + plan.group() + ", and this node is of group " + seat.groupId();
+        } else if (bases.number() != plan.number() || !bases.digest().equals(plan.bases())) {
+            return "the list of bases is not the one that was signed";
+        } else if (plan.number() < latest) {
+            return "this is recovery " + plan.number() + ", and the node has gone on to recovery " + latest;
+        } else if (plan.number() == status.enacted().number() && !bases.equals(status.enacted())) {
+            return "the node has enacted another recovery with that number";
+        }
+        return recovery.objectionIn(seat.roster());
+    }
+
+    private void requireKept(RecoveredPartition stored, RecoveryBases bases) {
+        CertifiedHeader head = headProofOf(headOf(stored));
+        if (head != null && bases.givesUp(head.certificate().leaf())) {
+            throw new RecoveryRefusedException("Nothing was done. In partition ID " + stored.partition()
+                    + " this node holds certified batches up to height "
+                    + head.header().height()
+                    + ", and the recovery keeps only "
+                    + bases.of(stored.partition()).height()
+                    + ". If nobody has published since, a recovery with a higher number and this node's report saves them."
+                    + " Otherwise keep the data folder as their only copy, and start the node with an empty one.");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# Recovering beyond f
+
+**Problem.** A node that has forgotten its votes rejoins through five others that remember theirs. With three restored backups there are only four, and publishing
+stopped for good. `RecoveryTest` and `RecoverCommandTest` begin by showing that halt.
+
+**Options.**
+
+1. *Let the authorities simply excuse the amnesia, and leave the rest to a view change.* Unsafe. Three empty nodes and two liars are a quorum of reports that knows of no batch.
+2. *Let the recovery be a `NewView` that carries the logs.* An empty node would need terabytes from a file, and a second way to start a view would have to be proven.
+3. *Let it name the highest proven lock, and fetch the batches later.* A liar can show a true certificate and never supply what lies below it. The partition is then wedged until another recovery.
+4. *Name a base whose batches are known to be there, and keep a node silent until it holds that base.* Chosen. Catch-up, `LockQuery` and the view change do the work, and the running replica gains one small class.
+
+"Known to be there" has two parts. What f + 1 reports reach, an honest node holds. What lies above must be in the folder. Nodes that have forgotten still catch up, so after a halt the heads are usually equal and nothing has to be supplied.
+
+**What had to be added.**
+
+- A certificate for a lost batch stays valid, and a liar may keep one. A node that took it would be on a dead branch for good. So replicas keep the bases, and refuse old certificates above them.
+- A node that is rebuilt years later needs the bases too, and partitions created after the recovery must begin in its views, since a loss in the governance log can hand out a partition ID twice. The governance log comes too late for that: a node
+  fetches a partition before it has read as far as the recovery. So surveys carry the bases, 20 bytes a partition, and a node believes f + 1 peers. Checking the authorities' signatures there would have failed once their keys were retired.
+- Two attestations on different branches were always evidence of a lie. After a loss, five honest members have signed such a pair. Both verifiers now require the two views to be of one recovery.
+- A running subscriber took a batch that did not continue its chain for the server's lie, and went from member to member for ever. It now stops, but only for a certificate of a later recovery than it has seen, so that a liar cannot stop it with the dead branch.
+- The report's counter is stored at the enactment, and is the report's own. Had either step raised the counter to the present time, repeating that step on an old disk would have hidden votes cast since.
+- One flag to accept losses would let a liar's loss hide an honest member's. So `--without` names members.
+
+**What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it. Other groups' copies of the governance log
+are not used in a recovery of group 0. A replica keeps only the last recovery's bases.

@@ -1,0 +1,76 @@
+package org.tallystick.ledger.governance;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Purpose;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * A recovery with its authorities' signatures. Nodes enact it offline, because their log can decide nothing. Afterwards it is
+ * put in the governance log, where it changes nothing and tells everyone what was done and what was lost.
+ */
+public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) implements Encodable {
+    static final int TYPE = 8;
+
+    public record Approval(int member, Signature signature) implements Encodable {
+        public static Approval sign(Digest exchange, SigningKey authority, int member, RecoveryPlan plan) {
+            return new Approval(member, authority.sign(Purpose.RECOVERY.message(exchange, plan)));
+        }
+
+        /** A signer's own node must have reported, so that a quorum of approvals means that a quorum has stopped voting. */
+        public boolean isValidFor(RecoveryPlan plan, Roster roster) {
+            return member < roster.members().size()
+                    && plan.reporter(member).isPresent()
+                    && roster.members()
+                            .get(member)
+                            .authority()
+                            .verifies(Purpose.RECOVERY.message(roster.exchange(), plan), signature);
+        }
+
+        public static Approval read(ByteReader in) {
+            return new Approval(in.u8(), Signature.read(in));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(member).put(signature);
+        }
+    }
+
+    public ApprovedRecovery {
+        approvals = List.copyOf(approvals);
+        require(
+                approvals.stream().map(Approval::member).distinct().count() == approvals.size(),
+                "a member approves a recovery twice");
+    }
+
+    /** Why it does not count under this roster, or null if it does. */
+    public @Nullable String objectionIn(Roster roster) {
+        if (plan.group() >= roster.groups().size()) {
+            return "there is no group " + plan.group();
+        }
+        int quorum = roster.group(plan.group()).quorum();
+        return approvals.size() >= quorum && approvals.stream().allMatch(approval -> approval.isValidFor(plan, roster))
+                ? null
+                : "a recovery takes the present authority keys of " + quorum + " members whose nodes have reported";
+    }
+
+    public static ApprovedRecovery read(ByteReader in) {
+        require(in.u8() == TYPE, "unknown governance command");
+        return new ApprovedRecovery(RecoveryPlan.read(in), in.list(Group.MAX_SIZE, Approval::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.u8(TYPE).put(plan).list(approvals);
+    }
+}

@@ -1,0 +1,120 @@
+package org.tallystick.node.recovery;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.transport.config.ConfigException;
+
+/** The plan that follows from a recovery's folder, as one member's authority sees it before it signs. It needs no node and no network. */
+public final class RecoveryReview {
+    private final Roster roster;
+    private final int signer;
+    private final RecoveryFolder folder;
+    private final RecoveryPlanner.Outcome outcome;
+    private final Map<Integer, String> shortcomings = new TreeMap<>();
+
+    /**
+     * @param rosterWith gives the roster with the groups up to the one named
+     * @param receipts the verified certificates of apps' receipts
+     * @throws ConfigException if the signer's own report is missing or wrong
+     */
+    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, List<CertifiedHeader> receipts)
+            throws IOException {
+        NodeReport own = ownReport(new RecoveryFolder(path, rosterWith.apply(0)), signer);
+        this.signer = signer;
+        roster = rosterWith.apply(own.group());
+        folder = new RecoveryFolder(path, roster);
+        var planner = new RecoveryPlanner(roster, own.group(), own.number());
+        Map<Integer, String> invalid = folder.addReportsTo(planner);
+        var badSupplies = new TreeMap<Integer, String>();
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            folder.read(
+                            member,
+                            RecoveryFolder.Kind.BATCHES,
+                            SuppliedRange::read,
+                            next -> planner.addSupplied(member, next))
+                    .ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
+        }
+        try {
+            for (CertifiedHeader receipt : receipts) {
+                planner.addReceipt(receipt);
+            }
+        } catch (InvalidProofException e) {
+            throw new ConfigException(
+                    "Nothing was signed. Take out the receipt of which this holds: " + e.getMessage() + ".", e);
+        }
+        try {
+            outcome = planner.plan();
+        } catch (InvalidProofException e) {
+            throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
+        }
+        plan().missingIn(roster).forEach(member -> shortcomings.put(member, invalid.getOrDefault(member, "no report")));
+        outcome.unsupplied()
+                .forEach(member -> shortcomings.put(
+                        member, "proves batches that it has not supplied" + badSupplies.getOrDefault(member, "")));
+    }
+
+    private static NodeReport ownReport(RecoveryFolder folder, int signer) throws IOException {
+        var found = new ArrayList<NodeReport.WithSignature>();
+        Optional<String> problem =
+                folder.membersWith(RecoveryFolder.Kind.REPORT).contains(signer)
+                        ? folder.read(signer, RecoveryFolder.Kind.REPORT, NodeReport.WithSignature::read, found::add)
+                        : Optional.empty();
+        if (found.isEmpty()) {
+            throw new ConfigException("Nothing was signed, because "
+                    + problem.orElse(folder.file(signer, RecoveryFolder.Kind.REPORT) + " is missing")
+                    + ". A member signs only with its own node's report: run `tally recover report` on that node.");
+        }
+        return found.getFirst().report();
+    }
+
+    public RecoveryPlan plan() {
+        return outcome.plan();
+    }
+
+    /** How many partitions keep at least one batch. */
+    public int partitions() {
+        return outcome.bases().bases().size();
+    }
+
+    /** All of them, where the plan may list only the first. */
+    public List<RecoveryPlan.Loss> losses() {
+        return outcome.losses();
+    }
+
+    /** By member, why the plan may lack something that it holds. */
+    public Map<Integer, String> shortcomings() {
+        return Collections.unmodifiableMap(shortcomings);
+    }
+
+    /** The members whose approvals of this very plan are in the folder. */
+    public List<Integer> approvers() throws IOException {
+        return folder.approvals().getOrDefault(plan(), List.of()).stream()
+                .map(signed -> signed.approval().member())
+                .toList();
+    }
+
+    /** Returns the file with the approval. */
+    public Path sign(SigningKey authority) throws IOException {
+        var approval = ApprovedRecovery.Approval.sign(roster.exchange(), authority, signer, plan());
+        return folder.write(
+                signer,
+                RecoveryFolder.Kind.APPROVAL,
+                out -> out.accept(new RecoveryFolder.SignedPlan(plan(), outcome.bases(), approval)));
+    }
+}
