@@ -64,7 +64,7 @@ class RecoverCommandTest {
         start(THREE);
         assertHalted();
 
-        onNode("report --number 1", 0).failedSaying("Stop the node first");
+        onNode("report --number 1", 0).failedSaying("in use by a running node", "Stop that node");
         exchange.killAll();
         report(1, ALL.subList(0, 6));
         sign(6, "").failedSaying("is missing", "its own node's report");
