@@ -105,7 +105,7 @@ final class MemoryGroup {
         latest = roster;
         credential =
                 Credential.issue(roster.exchange(), authorities.getFirst(), new AppId(0, "app", appKeys.publicKeys()));
-        IntStream.range(0, size).forEach(member -> hosts.add(new Host(member)));
+        IntStream.range(0, size).forEach(member -> hosts.add(new Host(member, RecoveredState.EMPTY)));
         runUntil(() -> hosts.stream().allMatch(host -> host.replica.status().standing() == Standing.CURRENT));
     }
 
@@ -213,8 +213,12 @@ final class MemoryGroup {
     }
 
     void wipeAndRestart(int member) {
+        restartFrom(member, RecoveredState.EMPTY);
+    }
+
+    void restartFrom(int member, RecoveredState disk) {
         hosts.get(member).isUp = false;
-        hosts.set(member, new Host(member));
+        hosts.set(member, new Host(member, disk));
     }
 
     void runFor(long micros) {
@@ -260,11 +264,11 @@ final class MemoryGroup {
         private final Notary notary;
         private long wakeAt = Long.MAX_VALUE;
 
-        Host(int member) {
+        Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
             notary = new Notary(seat, keys.get(member).signing(), this::sync);
-            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
+            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), disk, this);
             later(0, () -> {});
         }
 
