@@ -82,6 +82,30 @@ class RecoveryTest extends Story {
         assertThat(readAt(NORTH_PORT)).containsExactly("certified", "locked");
     }
 
+    /** Stuck locks are also shown unasked, but only after a long wait and ten a second. */
+    @Test
+    void emptyNodesAskForHundredsOfUncertifiedBasesAtOnce() throws Exception {
+        Topic wide = topicOf("wide", 500);
+        // Every PREPARE leaves before the first COMMIT, so that none is lost in an envelope with one.
+        Runnable hurry =
+                exchange.network().delay(SECOND / 5, (_, _, message) -> VoteFilter.carries(message, Phase.PREPARE));
+        Runnable heal = loseVotes(Phase.COMMIT, all);
+        IntStream.range(0, 500).forEach(index -> desk.publish(wide, index, "locked " + index, 10));
+        exchange.runFor(SECOND / 2);
+        exchange.cutPowerEverywhere();
+        hurry.run();
+        heal.run();
+        wipe(three);
+        var run = new RecoveryRun(exchange, 1).report(all);
+        assertThat(run.plan().bases().bases()).hasSizeGreaterThan(500);
+
+        run.finish(all);
+
+        assertThat(exchange.reaches(() -> all.stream().allMatch(Machine::isVoting), 10 * SECOND))
+                .isTrue();
+        exchange.runUntilAppsAreDone();
+    }
+
     @Test
     void theHonestFiveRecoverFromOneLostDiskWhileTwoLiarsWithholdEverything() throws Exception {
         publishAndWait("first");
