@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
@@ -90,7 +91,11 @@ class RecoveryTest extends Story {
         Runnable hurry =
                 exchange.network().delay(SECOND / 5, (_, _, message) -> VoteFilter.carries(message, Phase.PREPARE));
         Runnable heal = loseVotes(Phase.COMMIT, all);
-        IntStream.range(0, 500).forEach(index -> desk.publish(wide, index, "locked " + index, 10));
+        // One home lets in only so much that is unacknowledged.
+        List<PublisherApp> publishers = Stream.of(CUSTOMS, SOUTH_PORT, EAST_BANK, INSURER)
+                .map(home -> exchange.publisherAt(home, true))
+                .toList();
+        IntStream.range(0, 500).forEach(index -> publishers.get(index % 4).publish(wide, index, "locked " + index, 10));
         exchange.runFor(SECOND / 2);
         exchange.cutPowerEverywhere();
         hurry.run();
