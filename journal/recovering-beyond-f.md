@@ -22,7 +22,7 @@ stopped for good. `RecoveryTest` and `RecoverCommandTest` begin by showing that 
 - The report's counter is stored at the enactment, and is the report's own. Had either step raised the counter to the present time, repeating that step on an old disk would have hidden votes cast since.
 - One flag to accept losses would let a liar's loss hide an honest member's. So `--without` names members.
 
-**Checks.** Each rule in the replica was switched off in turn, and a test failed. At first none did without the lock queries, because stuck locks are also shown unasked. But that is paced at ten a second,
+**Checks.** On real processes with 6,000 partitions a report had 7.9 MB and an approval 120 KB. Nine rules of the replica and the planner were switched off in turn, and each time a test failed. At first none did without the lock queries, because stuck locks are also shown unasked. But that is paced at ten a second,
 and a power cut under load leaves thousands, so the queries stayed and got a story with 500 partitions. `RecoveryUnderLoadTest` passed 200 seeds (`-Drecovery.seeds=200`).
 
 **What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it. Other groups' copies of the governance log
