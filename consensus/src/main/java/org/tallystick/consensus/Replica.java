@@ -404,6 +404,13 @@ public final class Replica {
                 requests.longestWaitMicros() / 1000);
     }
 
+    /** By member. */
+    public List<SharesInUse> sharesInUse() {
+        return IntStream.range(0, context.seat.size())
+                .mapToObj(partitions::sharesInUse)
+                .toList();
+    }
+
     public Leadership leadership() {
         return Leadership.of(partitions.all());
     }
