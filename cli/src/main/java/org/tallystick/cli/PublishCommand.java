@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +26,7 @@ import org.tallystick.client.model.Header;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,13 +66,13 @@ final class PublishCommand implements Callable<Integer> {
     @Option(names = "--compression", paramLabel = "KIND", description = "none (the default), lz4 or zstd.")
     private Compression compression = Compression.NONE;
 
-    // Two processes with one instance would fence each other, and a profile may be in use on several machines.
     @Option(
             names = "--instance",
             paramLabel = "N",
-            description = "Publish as this instance of the app, going on from its sequence numbers and fencing any"
-                    + " other process that uses it. Default: a new one, so that runs never disturb each other.")
-    private int instance = new SecureRandom().nextInt(1 << 20, Integer.MAX_VALUE);
+            description = "Publish under this named ID of the app, going on from its sequence numbers and fencing any"
+                    + " other process that uses it. Partitions remember it until it is retired. Default: a random ID"
+                    + " that expires, so that runs never disturb each other and leave nothing behind.")
+    private @Nullable Long instance;
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
@@ -84,22 +83,22 @@ final class PublishCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (instance < 0) {
-            throw new CommandException("An instance is a number from 0 up.");
+        if (instance != null && (instance < 0 || instance >= PublisherId.INSTANCES)) {
+            throw new CommandException("An instance is a number from 0 to 2^62 - 1.");
         }
         Input input = openInput();
         if (receipts != null) {
             Files.createDirectories(receipts);
         }
         try (TallyClient client = profile.connect()) {
-            Topic topic = Topics.find(client, topicName, partition);
-            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT
-                    .withInstance(instance)
-                    .withCompression(compression)
-                    .withDeliveryTimeout(profile.timeout()));
+            Topics.find(client, topicName, partition);
+            PublisherOptions ids =
+                    instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
+            Publisher publisher =
+                    client.newPublisher(ids.withCompression(compression).withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
-            long acknowledged = awaitOutcomes(topic);
+            long acknowledged = awaitOutcomes();
             System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
@@ -156,13 +155,13 @@ final class PublishCommand implements Callable<Integer> {
         return message;
     }
 
-    private long awaitOutcomes(Topic topic) throws InterruptedException {
+    private long awaitOutcomes() throws InterruptedException {
         long acknowledged = 0;
         for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
             try {
                 Receipt receipt = next.get().join();
                 acknowledged++;
-                save(receipt, topic);
+                save(receipt);
             } catch (CompletionException e) {
                 throw new CommandException("Line " + (acknowledged + 1) + " was not acknowledged. "
                         + Tally.unwrap(e).getMessage() + "\n" + progress(acknowledged));
@@ -180,12 +179,14 @@ final class PublishCommand implements Callable<Integer> {
                 + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
     }
 
-    private void save(Receipt receipt, Topic topic) throws IOException {
+    private void save(Receipt receipt) throws IOException {
         if (receipts != null) {
             // A topic's name may be as long as a file's.
             String name = topicName.substring(0, Math.min(topicName.length(), 200));
-            int index = receipt.partitionId() - topic.firstPartition();
-            Files.write(receipts.resolve(name + "-" + index + "-" + receipt.offset() + ".receipt"), receipt.encode());
+
+            Files.write(
+                    receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"),
+                    receipt.encode());
         }
     }
 }

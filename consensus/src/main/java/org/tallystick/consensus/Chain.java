@@ -1,9 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -35,24 +33,19 @@ final class Chain {
     private long rewinds;
     private ChainHead certified;
     private LogSummary summary;
-    private Sequences sequences;
+    private final Sequences sequences;
     private @Nullable Strays strays;
 
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
 
-    Chain(
-            Context context,
-            Retention retention,
-            ChainHead certified,
-            LogSummary summary,
-            Map<PublisherId, SequenceState> sequences) {
+    Chain(Context context, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
         context.diskShares.charge(summary);
-        this.sequences = new Sequences(context, certified.partition(), sequences);
+        this.sequences = sequences;
         this.certified = certified;
         onHeadMoved();
     }
@@ -60,7 +53,13 @@ final class Chain {
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
     void setRetention(Retention latest) {
         retention = latest;
-        checkpointDueAtMillis = summary.checkpointDueAtMillis(latest);
+        updateCheckpointDue();
+    }
+
+    private void updateCheckpointDue() {
+        checkpointDueAtMillis = Math.min(
+                summary.checkpointDueAtMillis(retention),
+                summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
     }
 
     Retention retention() {
@@ -132,10 +131,6 @@ final class Chain {
         return sequences.certified(publisher);
     }
 
-    boolean isFullFor(SliceHeader slice) {
-        return sequences.isFullFor(slice);
-    }
-
     long checkpointDueAtMillis() {
         return checkpointDueAtMillis;
     }
@@ -161,16 +156,19 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once. */
+    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, Retention inForce, long epochBeganAt) {
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
-        return atTip.checkpointedUnder() >= epochBeganAt && timeMillis < atTip.checkpointDueAtMillis(inForce)
-                ? null
-                : atTip.checkpointAt(timeMillis, tip(), sequences.treeAtTip(), inForce);
+        RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
+        boolean isDue = atTip.checkpointedUnder() < dueSince
+                || timeMillis >= atTip.checkpointDueAtMillis(inForce)
+                || !removal.rows().isEmpty()
+                || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
+        return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
     }
 
     /** Holds a batch without backing it. Returns false if it was held already. */
@@ -303,7 +301,7 @@ final class Chain {
             context.custody.charge(onTheWordOf, next);
         }
         backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo()));
-        sequences.back(next.slices());
+        sequences.back(next);
         backedBytes += next.sizeBytes();
         return stray == null;
     }
@@ -312,7 +310,10 @@ final class Chain {
     void backOnly(List<Batch> path) {
         for (Link link : backed) {
             strays().add(link.batch(), link.chargedTo());
-            sequences.giveUp(link.batch().slices());
+        }
+        if (!backed.isEmpty()) {
+            sequences.giveUpBacked();
+            updateCheckpointDue();
         }
         rewinds++;
         backed.clear();
@@ -326,9 +327,7 @@ final class Chain {
         certified = start.snapshot().head();
         context.diskShares.release(summary);
         summary = LogSummary.at(start);
-        var states = new HashMap<PublisherId, SequenceState>();
-        start.sequences().forEach(entry -> states.put(entry.publisher(), SequenceState.of(entry)));
-        sequences = new Sequences(context, certified.partition(), states);
+        sequences.reset(start.sequences());
         onHeadMoved();
     }
 
@@ -342,7 +341,7 @@ final class Chain {
             Link link = backed.removeFirst();
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
-            sequences.certify(batch.slices());
+            sequences.certify(batch);
             context.diskShares.add(summary, batch);
             certified = batch.head();
         }
@@ -351,7 +350,7 @@ final class Chain {
 
     private void onHeadMoved() {
         certifiedHeight = certified.height();
-        checkpointDueAtMillis = summary.checkpointDueAtMillis(retention);
+        updateCheckpointDue();
         if (strays != null) {
             strays.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
             strays = strays.isEmpty() ? null : strays;

@@ -244,7 +244,7 @@ final class Ordering {
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
                 && partitions.rights.allowsAll(partition, slot.batch)
                 && partitions.rates.admitsAll(slot.batch, slot.round.proposer)
-                && partition.chain.sequences().areNext(slot.batch.slices());
+                && partition.chain.sequences().areNext(slot.batch);
     }
 
     private boolean fitsShares(Partition partition, Batch batch) {

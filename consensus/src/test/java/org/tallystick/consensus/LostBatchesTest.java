@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.SequenceTable;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -41,7 +43,7 @@ class LostBatchesTest {
                 .getFirst()
                 .first();
         var committed = new RecoveredPartition(
-                GOVERNANCE, 0, 0, null, Map.of(), List.of(lost), null, Leaf.of(0, lost), null, null);
+                GOVERNANCE, 0, 0, null, new SequenceTable(List.of(), List.of(lost), null, Leaf.of(0, lost), null, null);
         group.hosts.forEach(host -> host.isUp = false);
         for (int member = 0; member < 5; member++) {
             group.restartFrom(member, afterARecoveryThatKeptNothing(List.of(committed)));

@@ -8,13 +8,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Notary;
@@ -29,7 +32,9 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
@@ -111,7 +116,8 @@ final class MemoryGroup {
 
     void createPartitions(int count) {
         submit(0, 0, 0, List.of(Catalog.GOVERNANCE_PARTITION), new CreateTopic("topic", count).encode());
-        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 1));
+        // The second batch is the checkpoint that states the topic.
+        runUntil(() -> hosts.stream().allMatch(host -> host.height(0) == 2));
     }
 
     /** With every member's approval. Call it only after {@link #createPartitions}. */
@@ -132,7 +138,12 @@ final class MemoryGroup {
 
     void govern(Encodable record) {
         long height = hosts.getFirst().height(0);
-        submit(0, 0, height, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
+        long commands = Objects.requireNonNull(hosts.getFirst().log.get(0))
+                .getLast()
+                .last()
+                .header()
+                .nextOffset();
+        submit(0, 0, commands, List.of(Catalog.GOVERNANCE_PARTITION), record.encode());
         runUntil(() -> hosts.stream().allMatch(host -> host.height(0) > height));
     }
 
@@ -143,14 +154,13 @@ final class MemoryGroup {
         List<SliceHeader> headers = partitions.stream()
                 .map(id -> new SliceHeader(publisher, id, session, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), credential, appKeys.signing(), headers);
         Host host = hosts.get(home);
         List<TagKey> tagKeys = tagKeysOf(credential.app());
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
-                host.replica.onSubmission(
-                        host.inspect(new Submission(slice, Admission.of(credential, tagKeys, slice))));
+                host.replica.onSubmission(host.inspect(new Submission(slice, Admission.of(tagKeys, slice))));
             }
         });
     }
@@ -161,18 +171,27 @@ final class MemoryGroup {
     }
 
     List<Submission> slices(int issuer, int partition, IntStream instances, long sequence, byte[] record) {
+        return slices(issuer, partition, app -> instances.mapToObj(i -> new PublisherId(app, i)), sequence, record);
+    }
+
+    /** The first slice of an ID with this expiry. */
+    List<Submission> expiringSlice(int issuer, int partition, long expiresAtMillis) {
+        return slices(issuer, partition, app -> Stream.of(new PublisherId(app, 0, expiresAtMillis)), 0, new byte[1]);
+    }
+
+    private List<Submission> slices(
+            int issuer, int partition, Function<AppId, Stream<PublisherId>> ids, long sequence, byte[] record) {
         var issued = Credential.issue(
                 roster.exchange(), authorities.get(issuer), new AppId(issuer, "other-app", appKeys.publicKeys()));
         var records = Records.of(List.of(record));
-        List<SliceHeader> headers = instances
-                .mapToObj(i ->
-                        new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
+        List<SliceHeader> headers = ids.apply(issued.app())
+                .map(id -> new SliceHeader(id, partition, 0, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
+        List<Authorship> authorships = Authorship.sign(roster.exchange(), issued, appKeys.signing(), headers);
         List<TagKey> tagKeys = tagKeysOf(issued.app());
         return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
-                .map(slice -> new Submission(slice, Admission.of(issued, tagKeys, slice)))
+                .map(slice -> new Submission(slice, Admission.of(tagKeys, slice)))
                 .toList();
     }
 
@@ -202,10 +221,10 @@ final class MemoryGroup {
                     new SliceHeader(new PublisherId(id(), 0), partition, 0, sequence, records.count(), records.root());
             var slice = new Slice(
                     header,
-                    Authorship.sign(roster.exchange(), own.signing(), List.of(header))
+                    Authorship.sign(roster.exchange(), issued, own.signing(), List.of(header))
                             .getFirst(),
                     records);
-            return new Submission(slice, Admission.of(issued, tagKeys, slice));
+            return new Submission(slice, Admission.of(tagKeys, slice));
         }
     }
 
@@ -217,9 +236,15 @@ final class MemoryGroup {
         return new PublisherId(credential.app(), instance);
     }
 
+    /** The credential of a {@link #publisher}, with a false signature of the app. */
+    Authorship unsigned() {
+        return new Authorship(
+                MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), credential.issuerSignature());
+    }
+
     /** For a slice of a {@link #publisher}. */
     Submission tagged(Slice slice) {
-        return new Submission(slice, Admission.of(credential, tagKeysOf(credential.app()), slice));
+        return new Submission(slice, Admission.of(tagKeysOf(credential.app()), slice));
     }
 
     Inspector inspectorOf(int member) {

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +24,9 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -34,6 +37,7 @@ import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
@@ -118,6 +122,30 @@ final class CertifiedLog {
         return range;
     }
 
+    /** Appends the governance log's checkpoint. */
+    CertifiedRange statePlacements(long timeMillis) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        int height = of(log).size();
+        var bare = new Checkpoint(snapshotAt(log, height), snapshotAt(log, 0), Retention.FOREVER);
+        CertifiedRange range = certify(
+                Batch.checkpointAfter(
+                        catalog.head(),
+                        0,
+                        0,
+                        timeMillis,
+                        height,
+                        catalog.placements().stateIn(bare, height)),
+                roster.group(0).quorum());
+        of(log).add(range);
+        catalog.apply(range.first());
+        assertThatCode(() -> catalog.placements().learn(range)).doesNotThrowAnyException();
+        return range;
+    }
+
+    Provenance provenanceOf(int partition) {
+        return Provenance.of(roster, catalog.placements().prove(partition).orElseThrow(), partition);
+    }
+
     /** The batch that would come next, signed by so many members. */
     CertifiedRange certify(Slice slice, long timeMillis, int signers) {
         int partition = slice.header().partition();
@@ -133,9 +161,13 @@ final class CertifiedLog {
 
     /** Appends a checkpoint whose trim point is at this height. */
     CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
+        return checkpoint(partition, trimHeight, timeMillis, RowRemoval.NONE);
+    }
+
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
         int height = of(partition).size();
-        var checkpoint =
-                new Checkpoint(snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT);
+        var checkpoint = new Checkpoint(
+                snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
                 Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
                 roster.group(0).quorum());
@@ -172,7 +204,7 @@ final class CertifiedLog {
         SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
         return new ToClient.Expired(new SequenceProof(
                 entry,
-                new SequenceTree(entries.values()).prove(entry),
+                new SequenceTable(entries.values()).prove(entry.key()),
                 latestCheckpoint(header.partition()).orElseThrow()));
     }
 
@@ -181,7 +213,7 @@ final class CertifiedLog {
         of(partition)
                 .subList(0, height)
                 .forEach(range -> history.append(range.first().hash(), subtree -> {}));
-        var sequences = new SequenceTree(entriesAt(partition, height).values());
+        var sequences = new SequenceTable(entriesAt(partition, height).values());
         return new Snapshot(headAt(partition, height), 0, history.root(), sequences.size(), sequences.root());
     }
 

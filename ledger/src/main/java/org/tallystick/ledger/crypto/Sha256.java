@@ -20,6 +20,8 @@ public final class Sha256 {
         CHECKPOINT,
         ADDRESSES,
         MOTION,
+        SEQUENCE_ROWS,
+        SEQUENCE_TABLE,
         RECOVERY
     }
 

@@ -17,6 +17,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -38,6 +39,7 @@ public final class Catalog {
     private final GovernanceShares shares = new GovernanceShares(this);
     private final Revocations revocations = new Revocations();
     private final RecoveryLog recoveries = new RecoveryLog();
+    private final PublisherRules publisherRules = new PublisherRules();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     private Roster roster;
@@ -185,11 +187,19 @@ public final class Catalog {
         return recoveries;
     }
 
+    public Placements placements() {
+        return topics.placements;
+    }
+
+    public PublisherRules publisherRules() {
+        return publisherRules;
+    }
+
     public Decisions decisions() {
         return decisions;
     }
 
-    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential. */
+    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential or a publisher ID. */
     public long revisedAtHeight() {
         return revisedAtHeight;
     }
@@ -256,8 +266,18 @@ public final class Catalog {
 
     void revoke(Revoke revoke) {
         revocations.add(revoke, head.height());
+        publisherRules.add(revoke, seatOf(revoke.member()), head.height());
         shares.writeOff(revoke);
         revisedAtHeight = head.height();
+    }
+
+    void retire(RetirePublishers retire) {
+        publisherRules.add(retire, seatOf(retire.member()), head.height());
+        revisedAtHeight = head.height();
+    }
+
+    private int seatOf(String member) {
+        return roster.members().stream().map(Member::name).toList().indexOf(member);
     }
 
     void revise() {

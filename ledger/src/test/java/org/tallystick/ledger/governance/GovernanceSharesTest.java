@@ -26,6 +26,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -211,7 +212,14 @@ class GovernanceSharesTest {
                 records.root());
         return new Slice(
                 header,
-                Authorship.sign(roster.exchange(), own.signing(), List.of(header))
+                Authorship.sign(
+                                roster.exchange(),
+                                Credential.issue(
+                                        roster.exchange(),
+                                        own.signing(),
+                                        header.publisher().app()),
+                                own.signing(),
+                                List.of(header))
                         .get(0),
                 records);
     }
