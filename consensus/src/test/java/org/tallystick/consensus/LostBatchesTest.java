@@ -1,11 +1,8 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.SequenceTable;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -16,6 +13,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
 
 /** What a replica does about batches that a recovery has given up. The simulator's invariants allow no such loss. */
@@ -43,7 +41,16 @@ class LostBatchesTest {
                 .getFirst()
                 .first();
         var committed = new RecoveredPartition(
-                GOVERNANCE, 0, 0, null, new SequenceTable(List.of(), List.of(lost), null, Leaf.of(0, lost), null, null);
+                GOVERNANCE,
+                0,
+                0,
+                null,
+                new SequenceTable(List.of()),
+                List.of(lost),
+                null,
+                Leaf.of(0, lost),
+                null,
+                null);
         group.hosts.forEach(host -> host.isUp = false);
         for (int member = 0; member < 5; member++) {
             group.restartFrom(member, afterARecoveryThatKeptNothing(List.of(committed)));
