@@ -21,7 +21,8 @@ public final class Sha256 {
         ADDRESSES,
         MOTION,
         SEQUENCE_ROWS,
-        SEQUENCE_TABLE
+        SEQUENCE_TABLE,
+        RECOVERY
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
