@@ -68,7 +68,8 @@ class RenewalStormsTest {
         // The first storm takes in the renewal. It may end in an outage that lasts until about the expiry, or well
         // beyond.
         exchange.runFor(dice.nextLong(135, 150) * World.SECOND);
-        // One publisher hears of no acknowledgement until after the expiry, so it has logged messages that the proof must keep.
+        // One publisher hears of no acknowledgement until after the expiry, so it has logged messages that the proof
+        // must keep.
         senders.getFirst().process.loseAnswers(answer -> answer instanceof ToClient.Logged);
         var first = new Storm(exchange, traffic);
         first.begin(false);

@@ -10,8 +10,8 @@ import org.tallystick.ledger.crypto.VerifyingKey;
  * Stands for a publisher ID in a {@link SequenceTable}. It has a fixed size, so an app cannot make its rows costly by having a
  * long name, and it holds all that decides when the ID ends.
  *
- * <p>The hashes are short, but the seat is here as it is, so no member can make a key collide with another member's. Within
- * a member, two IDs with one key would share one run of numbers and end together, which logs nothing twice.
+ * <p>The hashes are short, but the seat is here as it is, so no member can make a key collide with another member's. An app
+ * can find two IDs of its own with one key, and spoils only its own run of numbers by using both.
  *
  * @param name the app's seat in the top byte, and then the start of the hash of its name
  * @param signer the start of the hash of its signing key
