@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -202,6 +203,11 @@ class RoomForEveryoneTest {
             Runnable flood = () -> {
                 for (Address port : List.of(target.peerAddress(), target.clientAddress())) {
                     IntStream.range(0, 600).forEach(_ -> silent.add(open(port)));
+                    // The silent ones time out in the end, so what follows would succeed even if newcomers were turned
+                    // away.
+                    assertThat(staysOpen(silent.getLast()))
+                            .as("the newest caller at " + port)
+                            .isTrue();
                 }
             };
             flood.run();
@@ -217,6 +223,15 @@ class RoomForEveryoneTest {
             for (Socket socket : silent) {
                 socket.close();
             }
+        }
+    }
+
+    private static boolean staysOpen(Socket socket) {
+        try {
+            socket.setSoTimeout(1_000);
+            return socket.getInputStream().read() >= 0;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
         }
     }
 
