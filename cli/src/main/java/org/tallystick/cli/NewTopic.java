@@ -1,6 +1,6 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.governance.Access;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
@@ -46,8 +46,10 @@ final class NewTopic {
             names = "--publishers",
             paramLabel = "LIST",
             converter = Audiences.class,
-            description = "Who may publish. Default: everyone." + Audiences.HELP)
-    private Audience publishers = Audience.EVERYONE;
+            description =
+                    "Who may publish. Default: that member's apps if the name begins with MEMBER., and otherwise everyone."
+                            + Audiences.HELP)
+    private @Nullable Audience publishers;
 
     @Option(
             names = "--readers",
@@ -58,11 +60,6 @@ final class NewTopic {
 
     CreateTopic command() {
         return new CreateTopic(
-                name,
-                partitions,
-                new Retention(millis, bytes),
-                checksSignatures,
-                spread,
-                new Access(publishers, readers));
+                name, partitions, new Retention(millis, bytes), checksSignatures, spread, publishers, readers);
     }
 }

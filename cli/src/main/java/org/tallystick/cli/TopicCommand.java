@@ -32,7 +32,7 @@ final class TopicCommand {
             if (topic.partitionCount() != request.partitionCount()
                     || !topic.retention().equals(request.retention())
                     || topic.checksSignatures() != request.checksSignatures()
-                    || !topic.access().equals(request.access())) {
+                    || !topic.access().equals(request.accessFor(topic.owner()))) {
                 throw new CommandException("The topic " + name + " already exists with " + shape
                         + ", and was left as it is. Use it, or choose another name.");
             }

@@ -1,11 +1,7 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
-
 /** Who may publish to a topic, and whom honest nodes let read it. Every member's node holds the payloads regardless. */
-public record Access(Audience publishers, Audience readers) implements Encodable {
+public record Access(Audience publishers, Audience readers) {
     public static final Access OPEN = new Access(Audience.EVERYONE, Audience.EVERYONE);
     public static final Access CLOSED = new Access(Audience.NOBODY, Audience.NOBODY);
 
@@ -15,15 +11,5 @@ public record Access(Audience publishers, Audience readers) implements Encodable
 
     public Access with(Right right, Audience audience) {
         return right == Right.PUBLISH ? new Access(audience, readers) : new Access(publishers, audience);
-    }
-
-    public static Access read(ByteReader in) {
-        var access = new Access(Audience.read(in), Audience.read(in));
-        return access.equals(OPEN) ? OPEN : access;
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-        out.put(publishers).put(readers);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -14,9 +15,16 @@ import org.tallystick.ledger.roster.Names;
  *     It costs each node about 50 microseconds a request.
  * @param spread over how many groups its partitions go, at most. More suits a topic too busy for one group, and costs each
  *     of its clients a connection to each.
+ * @param publishers if null, the default: see {@link #accessFor}
  */
 public record CreateTopic(
-        String name, int partitionCount, Retention retention, boolean checksSignatures, int spread, Access access)
+        String name,
+        int partitionCount,
+        Retention retention,
+        boolean checksSignatures,
+        int spread,
+        @Nullable Audience publishers,
+        Audience readers)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
@@ -31,7 +39,12 @@ public record CreateTopic(
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
-        this(name, partitionCount, retention, checksSignatures, spread, Access.OPEN);
+        this(name, partitionCount, retention, checksSignatures, spread, null, Audience.EVERYONE);
+    }
+
+    public CreateTopic(
+            String name, int partitionCount, Retention retention, boolean checksSignatures, int spread, Access access) {
+        this(name, partitionCount, retention, checksSignatures, spread, access.publishers(), access.readers());
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures) {
@@ -44,6 +57,15 @@ public record CreateTopic(
 
     public CreateTopic(String name, int partitionCount, Retention retention) {
         this(name, partitionCount, retention, false);
+    }
+
+    /**
+     * Unless the command says who may publish, only the owner's apps may in its namespace, because readers take such a name for
+     * that member's word. Anyone may under a common name. The log applies this, so no way of creating a topic can forget it.
+     */
+    public Access accessFor(String owner) {
+        Audience byDefault = name.startsWith(owner + ".") ? Audience.of(owner) : Audience.EVERYONE;
+        return new Access(publishers == null ? byDefault : publishers, readers);
     }
 
     /** Two in one motion could each fit, and not both. */
@@ -60,7 +82,13 @@ public record CreateTopic(
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
         return new CreateTopic(
-                in.string(Names.MAX_LENGTH), in.u32(), Retention.read(in), in.bool(), in.u16(), Access.read(in));
+                in.string(Names.MAX_LENGTH),
+                in.u32(),
+                Retention.read(in),
+                in.bool(),
+                in.u16(),
+                in.optional(Audience::read),
+                Audience.read(in));
     }
 
     @Override
@@ -71,6 +99,7 @@ public record CreateTopic(
                 .put(retention)
                 .bool(checksSignatures)
                 .u16(spread)
-                .put(access);
+                .optional(publishers)
+                .put(readers);
     }
 }

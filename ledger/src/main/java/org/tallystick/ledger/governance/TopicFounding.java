@@ -70,7 +70,7 @@ public final class TopicFounding {
         if (topic == null) {
             return Effect.impossible("no group has room for " + command.partitionCount() + " more partitions");
         }
-        Access access = command.access();
+        Access access = topic.access();
         String terms = command.partitionCount() + " partitions over at most " + command.spread() + " groups, retention "
                 + Amounts.of(command.retention()) + ", publishers " + access.publishers() + ", readers "
                 + access.readers() + (command.checksSignatures() ? ", all signatures checked" : "");

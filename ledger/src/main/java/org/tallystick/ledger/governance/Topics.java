@@ -46,7 +46,7 @@ final class Topics {
                 command.retention(),
                 command.checksSignatures(),
                 owner,
-                command.access(),
+                command.accessFor(owner),
                 false);
         return groups.stream().anyMatch(group -> partitionsWith(topic, group) > Catalog.MAX_PARTITIONS_PER_GROUP)
                 ? Optional.empty()

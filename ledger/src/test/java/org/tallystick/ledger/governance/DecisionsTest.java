@@ -209,6 +209,19 @@ class DecisionsTest {
     }
 
     @Test
+    void aNamespaceIsClosedToOtherMembersPublishersUnlessItsOwnerSaysOtherwise() {
+        log(PORT, new CreateTopic("port.by-app", 1));
+        propose(PORT, new CreateTopic("port.by-proposal", 1));
+        log(PORT, new CreateTopic("port.inbox", 1, Retention.DEFAULT, false, 1, Access.OPEN));
+        log(PORT, new CreateTopic("portal.common", 1));
+
+        var closed = new Access(Audience.of("port"), Audience.EVERYONE);
+        assertThat(List.of("port.by-app", "port.by-proposal", "port.inbox", "portal.common"))
+                .map(name -> catalog.topic(name).orElseThrow().access())
+                .containsExactly(closed, closed, Access.OPEN, Access.OPEN);
+    }
+
+    @Test
     void anAppCreatesTopicsOnlyForItsOwnMemberAndWithinItsLimits() {
         assertThat(log(PORT, new CreateTopic("customs.fake", 1)))
                 .singleElement()
