@@ -116,10 +116,10 @@ final class DevCommand implements Callable<Integer> {
                     folder.roster().group(node.group()).node(node.member()).clientAddress(),
                     node.process().map(process -> Long.toString(process.pid())).orElse("none"));
         }
-        System.err.printf(
-                "  %-14s %s%n",
-                "Kafka gateway",
-                startGateway(ClientProfile.read(folder.profileFile())).address());
+        Gateway gateway = startGateway(ClientProfile.read(folder.profileFile()));
+        gateway.stopped()
+                .thenAccept(reason -> System.err.println("The Kafka gateway has stopped. " + reason.getMessage()));
+        System.err.printf("  %-14s %s%n", "Kafka gateway", gateway.address());
         System.err.println("The console is at http://127.0.0.1:" + console.port() + "/"
                 + (console.port() == CONSOLE_PORT ? "" : ", because port " + CONSOLE_PORT + " is taken."));
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="

@@ -63,24 +63,21 @@ final class GatewayCommand implements Callable<Integer> {
     private @Nullable Path key;
 
     @Option(
-            names = "--id",
-            paramLabel = "N",
-            description =
-                    "0 to 255. Gateways that hold the same credential at the same time need different ones. Default: 0.")
-    private int id;
-
-    @Option(
             names = "--producer-idle",
             paramLabel = "SECONDS",
             converter = Seconds.class,
             description =
-                    "Forget an idempotent producer after this long. Keep it above any delivery.timeout.ms. Default: 900.")
+                    "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        if (id < 0 || id > GatewayOptions.MAX_ID || port < 0 || port > 0xffff) {
-            throw new CommandException("--id is from 0 to 255, and --port from 0 to 65535.");
+    public Integer call() throws IOException {
+        if (port < 0 || port > 0xffff) {
+            throw new CommandException("--port is from 0 to 65535.");
+        }
+        if (producerIdle.compareTo(GatewayOptions.MIN_PRODUCER_IDLE) < 0
+                || producerIdle.compareTo(GatewayOptions.MAX_PRODUCER_IDLE) > 0) {
+            throw new CommandException("--producer-idle is from 1 to 1500.");
         }
         var listen = new InetSocketAddress(InetAddress.getByName(host), port);
         if (users == null && !listen.getAddress().isLoopbackAddress()) {
@@ -91,12 +88,11 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
-        var gateway = new Gateway(
-                new GatewayOptions(listen, advertised == null ? host : advertised, entrance(), id, producerIdle));
+        var gateway = Gateway.unlessServedElsewhere(
+                new GatewayOptions(listen, advertised == null ? host : advertised, entrance(), producerIdle));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         System.out.println("ready: bootstrap.servers=" + gateway.address());
-        Thread.currentThread().join();
-        return 0;
+        throw gateway.stopped().join();
     }
 
     private Entrance entrance() throws IOException {

@@ -155,13 +155,73 @@ public final class Register implements AutoCloseable {
                         if (error == null) {
                             waiting.forEach(written -> written.complete(null));
                         } else {
-                            // It may have been fenced, and the next write is to take the value back.
+                            // It may have been fenced. Values that piled up meanwhile fail too, because writing one
+                            // would take the register back before the caller has heard of the other process.
                             close();
+                            takePiledUp().forEach(written -> written.completeExceptionally(error));
                             waiting.forEach(written -> written.completeExceptionally(error));
                         }
                         writeNext();
                     });
         }
+    }
+
+    private synchronized List<CompletableFuture<Void>> takePiledUp() {
+        var piledUp = List.copyOf(awaitingNext);
+        awaitingNext.clear();
+        next = null;
+        return piledUp;
+    }
+
+    /**
+     * What a register held after some write, for processes that take turns by {@link #replace}.
+     *
+     * @param writes how many writes it has had
+     * @param offset where {@link #valueAt} finds the value again
+     * @param value null if it has never been written, or has expired
+     */
+    public record Version(long writes, long offset, byte @Nullable [] value) {}
+
+    /** As a quorum can prove it, so under attack it may be an earlier one. It creates the topic if there is none. */
+    public CompletableFuture<Version> latest() {
+        return countWrites()
+                .thenCompose(writes -> partition()
+                        .thenCompose(partition -> client.lastOf(partition, instance()))
+                        .thenApply(last -> last.map(this::versionOf).orElseGet(() -> new Version(writes, -1, null))));
+    }
+
+    /** The cheapest way to see whether there is a later version. */
+    public CompletableFuture<Long> countWrites() {
+        return partition().thenCompose(partition -> publisher().nextSequence(partition));
+    }
+
+    /**
+     * Writes only if no other write has followed {@code expected}. Otherwise it fails, unless that write had the same value.
+     * After a failure, {@link #close} the register before the next try.
+     */
+    public CompletableFuture<Version> replace(Version expected, byte[] value) {
+        return partition()
+                .thenCompose(partition -> publisher()
+                        .send(OutgoingMessage.of(topic, value)
+                                .withKey(key)
+                                .withPartition(partition.partition())
+                                .withSequence(expected.writes())))
+                .thenApply(this::versionOf);
+    }
+
+    /** The value of an earlier version. Empty if it has expired. */
+    public CompletableFuture<Optional<byte[]>> valueAt(long offset) {
+        return partition()
+                .thenCompose(partition -> client.receiptOfLogged(partition, offset))
+                .thenApply(found -> found.map(this::valueOf));
+    }
+
+    private CompletableFuture<TopicPartition> partition() {
+        return foundOrCreated().thenApply(found -> new TopicPartition(topic, partitionIn(found)));
+    }
+
+    private Version versionOf(Receipt receipt) {
+        return new Version(receipt.sequence() + 1, receipt.offset(), valueOf(receipt));
     }
 
     private synchronized Publisher publisher() {

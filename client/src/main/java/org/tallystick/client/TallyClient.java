@@ -146,6 +146,10 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().lastOf(partition, instance));
     }
 
+    CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {
+        return call(() -> driver.engine.queries().receiptOfLogged(partition, offset));
+    }
+
     /** A value of this app's own, kept in the exchange. */
     public Register register(String name) {
         return new Register(

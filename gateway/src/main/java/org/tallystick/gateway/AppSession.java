@@ -1,5 +1,6 @@
 package org.tallystick.gateway;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -20,37 +21,48 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.admin.Cluster;
 import org.tallystick.gateway.admin.TopicAdmin;
+import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.Fetches;
 import org.tallystick.gateway.fetch.Offsets;
 import org.tallystick.gateway.groups.Coordinator;
 import org.tallystick.gateway.produce.Produce;
 import org.tallystick.gateway.wire.App;
 import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.ServedElsewhere;
 import org.tallystick.gateway.wire.Session;
 
 /** Sends each request of one connection to the part that answers it. */
 final class AppSession implements Session {
     /** What the connections of one app share. */
-    record Shared(App app, Produce produce, Coordinator coordinator) {}
+    record Shared(App app, ServingClaim claim, Produce produce, Coordinator coordinator) {}
 
     private final Shared shared;
     private final Cluster cluster;
     private final String clientHost;
     private final Fetches fetches;
+    private final MemoryShare memory;
     private final InOrder producing = new InOrder();
+    private final InOrder coordinating = new InOrder();
 
-    AppSession(Shared shared, Cluster cluster, ScheduledExecutorService thread, String clientHost) {
+    AppSession(Shared shared, Cluster cluster, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;
-        this.fetches = new Fetches(shared.app, thread);
+        this.memory = memory;
+        this.fetches = new Fetches(shared.app, memory, thread);
     }
 
     @Override
     public CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+        ServedElsewhere end = shared.claim.lost().getNow(null);
+        if (end != null) {
+            // That closes the connection, and the client looks for another gateway.
+            throw end;
+        }
         App app = shared.app;
         return switch (request) {
-            case ProduceRequest produce -> shared.produce.answer(produce, producing);
+            case ProduceRequest produce -> shared.produce.answer(produce, memory, producing);
             case FetchRequest fetch -> fetches.answer(fetch);
             case ListOffsetsRequest offsets -> Offsets.answer(app, offsets);
             case InitProducerIdRequest producer -> CompletableFuture.completedFuture(Produce.newProducerId(producer));
@@ -62,7 +74,11 @@ final class AppSession implements Session {
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
             case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
-            default -> shared.coordinator.answer(header, request, clientHost);
+            default ->
+                shared.coordinator.answer(
+                        request,
+                        new Coordinator.Caller(Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory),
+                        coordinating);
         };
     }
 

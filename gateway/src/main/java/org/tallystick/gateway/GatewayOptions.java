@@ -9,20 +9,23 @@ import org.tallystick.transport.config.ClientProfile;
  * How a gateway runs.
  *
  * @param advertisedHost the name by which its clients reach it, which they are told after they first connect
- * @param id tells apart gateways that hold the same credential at the same time. A replacement takes its forerunner's
- * @param producerIdle after this long, an idempotent producer's publisher ID may be lent to another
+ * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
  */
 public record GatewayOptions(
-        InetSocketAddress listen, String advertisedHost, Entrance entrance, int id, Duration producerIdle) {
+        InetSocketAddress listen, String advertisedHost, Entrance entrance, Duration producerIdle) {
     /** Far above the two minutes for which Kafka's producers retry by default. */
     public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
 
     public static final int DEFAULT_PORT = 9092;
-    public static final int MAX_ID = 255;
+
+    /** Publisher IDs live twice as long, and the exchange takes none that lives beyond an hour. */
+    public static final Duration MAX_PRODUCER_IDLE = Duration.ofMinutes(25);
+
+    public static final Duration MIN_PRODUCER_IDLE = Duration.ofSeconds(1);
 
     public GatewayOptions {
-        if (id < 0 || id > MAX_ID) {
-            throw new IllegalArgumentException("A gateway's ID is from 0 to " + MAX_ID);
+        if (producerIdle.compareTo(MIN_PRODUCER_IDLE) < 0 || producerIdle.compareTo(MAX_PRODUCER_IDLE) > 0) {
+            throw new IllegalArgumentException("Producers can be remembered for 1 to 1,500 seconds");
         }
     }
 
@@ -32,7 +35,6 @@ public record GatewayOptions(
                 new InetSocketAddress("127.0.0.1", port),
                 "127.0.0.1",
                 new Entrance.Open(profile),
-                0,
                 DEFAULT_PRODUCER_IDLE);
     }
 }

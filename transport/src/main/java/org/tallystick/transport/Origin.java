@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * Where a caller is: an IPv4 address, or an IPv6 network of 64 bits, as one host commonly has a whole one. It is all that
  * is known before a handshake. It decides only whose turn it is, never who gets in.
  */
-record Origin(long bits) {
+public record Origin(long bits) {
     private static final int IPV4_BYTES = 4;
 
     /** @param remote null if the socket has already closed */
-    static Origin of(@Nullable InetSocketAddress remote) {
+    public static Origin of(@Nullable InetSocketAddress remote) {
         if (remote == null) {
             return new Origin(0);
         }

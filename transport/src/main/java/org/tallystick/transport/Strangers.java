@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The sockets of one port that have not yet proved who they are, by origin. Not thread-safe. */
-final class Strangers<S> {
+public final class Strangers<S> {
     private final class Crowd {
         final Origin origin;
         final long number = crowdsMade++;
@@ -26,11 +26,11 @@ final class Strangers<S> {
                     .thenComparingLong(crowd -> crowd.number));
     private long crowdsMade;
 
-    Set<S> all() {
+    public Set<S> all() {
         return bySocket.keySet();
     }
 
-    void add(Origin origin, S socket) {
+    public void add(Origin origin, S socket) {
         Crowd crowd = byOrigin.computeIfAbsent(origin, Crowd::new);
         largestFirst.remove(crowd);
         crowd.oldestFirst.add(socket);
@@ -39,7 +39,7 @@ final class Strangers<S> {
     }
 
     /** Returns whether it was here. */
-    boolean remove(S socket) {
+    public boolean remove(S socket) {
         Crowd crowd = bySocket.remove(socket);
         if (crowd == null) {
             return false;
@@ -55,7 +55,7 @@ final class Strangers<S> {
     }
 
     /** Removes and returns the oldest socket of the origin that has the most. */
-    S evict() {
+    public S evict() {
         S oldest = largestFirst.first().oldestFirst.iterator().next();
         remove(oldest);
         return oldest;

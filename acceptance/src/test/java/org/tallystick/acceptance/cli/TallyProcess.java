@@ -143,12 +143,23 @@ public final class TallyProcess implements AutoCloseable {
         return awaitExit();
     }
 
+    /** Sends it a signal, such as STOP or CONT. */
+    public void signal(String name) {
+        start(out.resolveSibling(""), Map.of(), List.of("kill", "-" + name, Long.toString(process.pid())))
+                .finish()
+                .succeeded();
+    }
+
     /** The node processes that it has started. */
     List<ProcessHandle> nodes() {
         return process.descendants()
                 .filter(child -> child.info().command().orElse("").endsWith("java"))
                 .sorted()
                 .toList();
+    }
+
+    public boolean hasSaid(String text) {
+        return (read(out) + read(err)).contains(text);
     }
 
     public String errorOutput() {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -85,30 +87,97 @@ class GatewayTest {
         assertThat(produce(topic, 7, 0, 2, "stale")).isEqualTo("INVALID_PRODUCER_EPOCH");
         assertThat(produce(topic, 7, 1, 9, "early")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(produce(topic, 7, 1, 2, "other")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
-        assertThat(produce(topic, 9, 0, 5, "unknown")).isEqualTo("UNKNOWN_PRODUCER_ID");
         assertThat(produce(topic, 7, 1, 3, "d")).isEqualTo("7");
-        assertThat(rig.log(topic)).map(Message::text).containsExactly("a", "b", "a", "b", "a", "b", "c", "d");
+        assertThat(produce(topic, 9, 0, 5, "long idle")).isEqualTo("8");
+        assertThat(produce(topic, 9, 0, 5, "long idle")).isEqualTo("8");
+        assertThat(produce(topic, 9, 0, 4, "before its first")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(rig.log(topic))
+                .map(Message::text)
+                .containsExactly("a", "b", "a", "b", "a", "b", "c", "d", "long idle");
     }
 
     @Test
-    void anIdleProducersPublisherIdIsLentAgainAndItsNumbersGoOn() throws IOException, InterruptedException {
+    void anIdleProducersPublisherIdIsLentAgainAndItsNumbersGoOn() throws IOException {
         String topic = rig.topic(1);
-        int port = Rig.freePort();
-        try (var _ = rig.tally("gateway --id 1 --producer-idle 0.001 --port " + port + " --profile " + rig.profile)
-                        .awaitOutput("ready");
-                var wire = new Wire(port)) {
-            for (int producer = 0; producer < 3; producer++) {
-                assertThat(wire.produce(topic, Wire.records(Compression.NONE, producer, 0, 0, "the same")))
-                        .isEqualTo("" + producer);
-                Thread.sleep(5);
-            }
-            assertThat(wire.produce(topic, Wire.records(Compression.NONE, 0, 0, 1, "forgotten")))
-                    .isEqualTo("UNKNOWN_PRODUCER_ID");
+        for (int producer = 0; producer < 3; producer++) {
+            assertThat(produce(topic, producer, 0, 0, "the same")).isEqualTo("" + producer);
         }
 
         List<Message> log = rig.log(topic);
         assertThat(log).map(Message::sequence).containsExactly(0L, 1L, 2L);
         assertThat(log).map(Message::publisher).containsOnly(log.getFirst().publisher());
+        assertThat(log.getFirst().publisher().isNamed()).isFalse();
+        // The numbers after the first producer's are the second's, whose bytes are the same.
+        rig.killAndRestartGateway();
+        assertThat(produce(topic, 0, 0, 0, "the same")).isEqualTo("0");
+        assertThat(produce(topic, 0, 0, 1, "the same")).isEqualTo("3");
+    }
+
+    @Test
+    void aBatchNeverOvertakesOneThatFailedBeforeIt() throws IOException {
+        String topic = rig.name("late");
+        assertThat(produce(topic, 30, 0, 0, "first")).isEqualTo("UNKNOWN_TOPIC_OR_PARTITION");
+        rig.client.createTopic(topic, 1).join();
+
+        assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 30, 0, 0, "first")).isEqualTo("0");
+        assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("1");
+    }
+
+    @Test
+    void onlyOffsetsOfPartitionsThatExistAreCommitted() throws Exception {
+        var real = new org.apache.kafka.common.TopicPartition(rig.topic(1), 0);
+        var beyond = new org.apache.kafka.common.TopicPartition(real.topic(), 1);
+        var missing = new org.apache.kafka.common.TopicPartition("no-such-topic", 0);
+        var offset = new OffsetAndMetadata(3);
+        String group = rig.name("careless");
+        try (Admin admin = Admin.create(rig.settings())) {
+            var result = admin.alterConsumerGroupOffsets(group, Map.of(real, offset, beyond, offset, missing, offset));
+
+            result.partitionResult(real).get();
+            for (var refused : List.of(beyond, missing)) {
+                assertThatThrownBy(() -> result.partitionResult(refused).get())
+                        .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+            }
+            assertThat(admin.listConsumerGroupOffsets(group)
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .containsOnlyKeys(real);
+        }
+    }
+
+    @Test
+    void aTopicInAMembersNamespaceIsClosedToOthersHoweverItWasCreated() throws Exception {
+        String member = rig.exchange.roster().memberName(0);
+        List<String> topics =
+                List.of(member + ".library", member + ".command", member + ".kafka", member + ".proposal");
+        rig.client.createTopic(topics.get(0), 1).join();
+        rig.tally("topic create " + topics.get(1) + " --profile " + rig.profile)
+                .finish()
+                .succeeded();
+        try (Admin admin = Admin.create(rig.settings())) {
+            admin.createTopics(List.of(new NewTopic(topics.get(2), 1, (short) 1)))
+                    .all()
+                    .get();
+        }
+        rig.client
+                .governance()
+                .propose(rig.exchange.authority(0), "new", new CreateTopic(topics.get(3), 1))
+                .join();
+
+        Path rival = rig.newProfile(4, "rival");
+        for (String topic : topics) {
+            rig.tally("publish " + topic + " --profile " + rival)
+                    .type("forged\n")
+                    .finish()
+                    .failedSaying("may not publish");
+            rig.produce(topic, 0, 1);
+            assertThat(rig.tally("subscribe " + topic + " --from-beginning --max 1 --profile " + rival)
+                            .finish()
+                            .succeeded()
+                            .lines())
+                    .isEqualTo(Rig.messages(0, 1));
+        }
     }
 
     @Test

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.acceptance.kafka.Rig.messages;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +40,8 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.Fault;
 import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
@@ -87,6 +91,67 @@ class KafkaClientsTest {
         return new org.apache.kafka.common.TopicPartition(topic, 0);
     }
 
+    private static RecordHeader header(String name, Object value) {
+        return new RecordHeader(name, value.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void everyClientSeesWhoPublishedARecordAndNoSenderCanSayOtherwise() throws Exception {
+        String topic = rig.topic(1);
+        String forged = rig.exchange.roster().memberName(5) + "/releases";
+        List<String> names = List.of(
+                "tallystick.publisher",
+                "Tallystick.Publisher",
+                " tallystick.time",
+                "tallystick.chain-hash",
+                "tallystick.undecodable");
+        try (var producer = rig.producer()) {
+            var record = new ProducerRecord<String, String>(topic, "through the gateway");
+            names.forEach(name -> record.headers().add(header(name, forged)));
+            record.headers().add(header("own", 1));
+            producer.send(record).get();
+        }
+        try (var rival = TallyClient.connect(
+                        rig.newProfile(3, "payments"), ClientOptions.DEFAULT.withRequestTimeout(Rig.PATIENCE));
+                Publisher publisher = rival.newPublisher(PublisherOptions.DEFAULT)) {
+            OutgoingMessage message = OutgoingMessage.ofText(topic, "native");
+            for (String name : names) {
+                message = message.withHeader(Header.of(name, forged));
+            }
+            publisher.send(message.withHeader(Header.of("own", "1"))).join();
+        }
+
+        List<Message> log = rig.log(topic);
+        assertThat(log.getFirst().headers()).containsExactly(Header.of("own", "1"));
+        List<String> publishers = List.of(
+                rig.exchange.roster().memberName(0) + "/kafka-app",
+                rig.exchange.roster().memberName(3) + "/payments");
+        List<String> expected = log.stream()
+                .map(message -> "own=1,tallystick.publisher=%s,tallystick.time=%d,tallystick.chain-hash=%s"
+                        .formatted(publishers.get((int) message.offset()), message.timeMillis(), message.chainHash()))
+                .toList();
+        try (var consumer = rig.consumer(FROM_START)) {
+            consumer.assign(List.of(first(topic)));
+            assertThat(Rig.poll(consumer, 2))
+                    .map(record -> Arrays.stream(record.headers().toArray())
+                            .map(header -> header.key() + "=" + new String(header.value(), StandardCharsets.UTF_8))
+                            .collect(Collectors.joining(",")))
+                    .isEqualTo(expected);
+        }
+        assertThat(rig.kcat("-C -e -f %h\\n -t " + topic).finish().succeeded().lines())
+                .isEqualTo(expected);
+        assertThat(rig.kafkajs("headers.js", rig.address(), topic, "2")
+                        .finish()
+                        .succeeded()
+                        .lines())
+                .containsAll(expected);
+        assertThat(rig.kcat("-C -p 0 -o 1 -c 1 -f %h -t __receipts." + topic)
+                        .finish()
+                        .succeeded()
+                        .out())
+                .isEqualTo(expected.getLast().substring("own=1,".length()));
+    }
+
     @Test
     void everyPartOfARecordCrossesToNativeClientsAndBackInEveryCodec() throws Exception {
         String topic = rig.topic(1);
@@ -126,7 +191,13 @@ class KafkaClientsTest {
                         .containsExactly(codecs.get(i), "value " + codecs.get(i), 1234L);
                 assertThat(full.headers())
                         .containsExactly(
-                                new RecordHeader("trace", new byte[] {7}), new RecordHeader("empty", (byte[]) null));
+                                new RecordHeader("trace", new byte[] {7}),
+                                new RecordHeader("empty", (byte[]) null),
+                                header(
+                                        "tallystick.publisher",
+                                        rig.exchange.roster().memberName(0) + "/kafka-app"),
+                                header("tallystick.time", log.get(2 * i).timeMillis()),
+                                header("tallystick.chain-hash", log.get(2 * i).chainHash()));
                 assertThat(records.get(2 * i + 1).key()).isNull();
                 assertThat(records.get(2 * i + 1).value()).isNull();
             }
@@ -276,16 +347,9 @@ class KafkaClientsTest {
     @Test
     void kafkajsCreatesATopicProducesAndConsumesInAGroup() {
         String topic = rig.name("js");
-        String script = TallyProcess.ROOT
-                .resolve("acceptance/src/test/resources/kafka/round-trip.js")
-                .toString();
 
-        TallyProcess.Result result = TallyProcess.start(
-                        folder,
-                        Map.of("NODE_PATH", rig.fetch("npm-package", "kafkajs@2.2.4")),
-                        List.of("node", script, rig.address(), topic))
-                .finish()
-                .succeeded();
+        TallyProcess.Result result =
+                rig.kafkajs("round-trip.js", rig.address(), topic).finish().succeeded();
 
         assertThat(result.lines()).containsAll(messages(0, 200)).contains("committed 200");
         assertThat(rig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(messages(0, 200));
@@ -339,6 +403,8 @@ class KafkaClientsTest {
             consumer.subscribe(List.of(output));
 
             assertThat(Rig.poll(consumer, 50))
+                    .allSatisfy(record -> assertThat(record.headers().headers("tallystick.publisher"))
+                            .hasSize(1))
                     .map(ConsumerRecord::value)
                     .containsExactlyInAnyOrderElementsOf(messages(0, 50).stream()
                             .map(text -> text + " cleared")

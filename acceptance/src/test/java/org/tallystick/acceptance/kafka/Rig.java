@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -30,6 +32,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.Users;
 import org.tallystick.transport.config.ClientProfile;
 
 /** Seven nodes, a gateway process in front of them, and a native client with the same credential. */
@@ -75,7 +78,49 @@ final class Rig implements AutoCloseable {
     }
 
     private TallyProcess startGateway() {
-        return tally("gateway --port " + port + " --profile " + profile).awaitOutput("ready");
+        return startGateway(port, profile).awaitOutput("ready:");
+    }
+
+    /** A further gateway, for an app that the test has made. */
+    TallyProcess startGateway(int itsPort, Path app, String... options) {
+        return tally(("gateway --port " + itsPort + " --profile " + app + " " + String.join(" ", options)).strip());
+    }
+
+    /** A gateway with TLS, whose users are in the file {@code users}. */
+    TallyProcess startGatewayWithPasswords(int itsPort) {
+        if (!Files.exists(folder.resolve("cert.pem"))) {
+            TallyProcess.start(
+                            folder,
+                            Map.of(),
+                            List.of(
+                                    "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost"
+                                            .split(" ")))
+                    .finish()
+                    .succeeded();
+        }
+        return tally("gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
+                        + itsPort)
+                .awaitOutput("ready:");
+    }
+
+    /** With an app of the same name, and the password "secret". */
+    void addUser(String name) throws IOException {
+        new Users(folder.resolve("users")).set(name, "secret", newProfile(0, name));
+    }
+
+    /** Settings for a client of {@link #startGatewayWithPasswords}. */
+    String[] loginAs(String user, int itsPort, String... more) {
+        return Stream.concat(
+                        Stream.of(
+                                "bootstrap.servers=localhost:" + itsPort,
+                                "security.protocol=SASL_SSL",
+                                "sasl.mechanism=PLAIN",
+                                "ssl.truststore.type=PEM",
+                                "ssl.truststore.location=" + folder.resolve("cert.pem"),
+                                "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="
+                                        + user + " password=secret;"),
+                        Stream.of(more))
+                .toArray(String[]::new);
     }
 
     /** SIGKILL, and then a new process. It has no files, so this is the loss of its disk too. */
@@ -197,6 +242,18 @@ final class Rig implements AutoCloseable {
                 folder,
                 Map.of("LD_LIBRARY_PATH", home + "/usr/lib/x86_64-linux-gnu:" + home + "/usr/lib/aarch64-linux-gnu"),
                 List.of((home + "/usr/bin/kcat -b " + address() + " " + arguments).split(" ")));
+    }
+
+    /** Runs one of the kafkajs scripts. */
+    TallyProcess kafkajs(String script, String... arguments) {
+        var command = new ArrayList<>(List.of(
+                "node",
+                TallyProcess.ROOT
+                        .resolve("acceptance/src/test/resources/kafka")
+                        .resolve(script)
+                        .toString()));
+        command.addAll(List.of(arguments));
+        return TallyProcess.start(folder, Map.of("NODE_PATH", fetch("npm-package", "kafkajs@2.2.4")), command);
     }
 
     /** One of Kafka's own command-line tools. */

@@ -3,6 +3,7 @@ package org.tallystick.acceptance.kafka;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,7 +33,11 @@ final class Wire implements AutoCloseable {
     private final Socket socket;
 
     Wire(int port) throws IOException {
-        socket = new Socket("127.0.0.1", port);
+        this(new Socket("127.0.0.1", port));
+    }
+
+    Wire(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout((int) Rig.PATIENCE.toMillis());
     }
 
@@ -68,18 +75,53 @@ final class Wire implements AutoCloseable {
                         .array());
     }
 
+    void beginHandshake() throws IOException {
+        send(encode(new SaslHandshakeRequestData().setMechanism("PLAIN"), (short) 1));
+        receive();
+    }
+
+    /** Does not wait for the verdict. */
+    void sendPassword(String user, String password) throws IOException {
+        send(encode(
+                new SaslAuthenticateRequestData()
+                        .setAuthBytes(("\0" + user + "\0" + password).getBytes(StandardCharsets.UTF_8)),
+                (short) 1));
+    }
+
+    ByteBuffer receive() throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+    }
+
+    /** Sends all but the last byte of a request of this length. */
+    void sendUnfinished(int length) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + length - 1)
+                        .putInt(length)
+                        .array());
+    }
+
     /** The offset, or the error's name. */
     String produce(String topic, MemoryRecords records) throws IOException {
         send(encode(batchOf(topic, records), PRODUCE_VERSION));
-        var in = new DataInputStream(socket.getInputStream());
-        var answer = (ProduceResponse) AbstractResponse.parseResponse(
-                ByteBuffer.wrap(in.readNBytes(in.readInt())),
-                new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "", 1));
+        var answer = (ProduceResponse)
+                AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "", 1));
         PartitionProduceResponse part =
                 answer.data().responses().iterator().next().partitionResponses().getFirst();
         return part.errorCode() == 0
                 ? Long.toString(part.baseOffset())
                 : Errors.forCode(part.errorCode()).name();
+    }
+
+    /** Whether the gateway has neither answered nor hung up. */
+    boolean isQuiet() {
+        try {
+            socket.setSoTimeout(1);
+            var _ = socket.getInputStream().read();
+            return false;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
+        }
     }
 
     /** Waits briefly for an answer or for the gateway to hang up, so that it gets to work on what was sent. */

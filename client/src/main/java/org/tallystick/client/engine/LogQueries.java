@@ -169,6 +169,11 @@ public final class LogQueries {
         });
     }
 
+    /** For an offset that the log is known to have reached. Empty if it has been trimmed. */
+    public CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition name, long offset) {
+        return in(name, place -> unlessTrimmed(place, offset));
+    }
+
     /** The offset is proven, so heads that lag behind it are no reason to say that nothing is there. */
     private CompletableFuture<Optional<Receipt>> unlessTrimmed(Place place, long offset) {
         return span(place)

@@ -42,7 +42,8 @@ public record Cluster(String host, int port) {
                                 .map(topic -> describe(topic.name(), topic))
                                 .toList())
                 : Futures.forEach(
-                        request.data().topics(),
+                        // Or a short request could ask for a large topic a million times.
+                        request.data().topics().stream().distinct().toList(),
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
                 .setClusterId(idOf(app))

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.log.Limits;
 
 /** Answers one connection's fetch requests, one at a time and on its thread. It keeps no fetch sessions. */
@@ -84,10 +85,10 @@ public final class Fetches {
         }
     }
 
-    public Fetches(App app, ScheduledExecutorService thread) {
+    public Fetches(App app, MemoryShare memory, ScheduledExecutorService thread) {
         this.app = app;
         this.thread = thread;
-        this.tails = new Tails(app, thread, this::look);
+        this.tails = new Tails(app, memory, thread, this::look);
     }
 
     public CompletableFuture<FetchResponseData> answer(FetchRequest request) {

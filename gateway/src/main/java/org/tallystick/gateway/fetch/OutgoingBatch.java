@@ -1,6 +1,8 @@
 package org.tallystick.gateway.fetch;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -13,20 +15,22 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
+import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 
 /** Consecutive messages as one Kafka batch. */
 final class OutgoingBatch {
-    /** Marks a message whose publisher did not follow the record format. Its value is then the bytes that the log holds. */
-    private static final String UNDECODABLE = "tallystick.undecodable";
-
-    private static final RecordHeader[] NO_HEADERS = {};
-
     private final long firstOffset;
     private final int expectedBytes;
     private final int maxBytes;
     private final boolean mustHaveOne;
     private @Nullable MemoryRecordsBuilder builder;
+
+    /** Most messages have the same verified headers as the one before. */
+    private List<RecordHeader> verified = List.of();
+
+    private @Nullable Message verifiedFor;
 
     OutgoingBatch(long firstOffset, int expectedBytes, int maxBytes, boolean mustHaveOne) {
         this.firstOffset = firstOffset;
@@ -37,22 +41,44 @@ final class OutgoingBatch {
 
     /** Returns false if it does not fit. */
     boolean add(Message message) {
-        // Not through the message, which would keep what it has unpacked.
-        Content content;
-        try {
-            content = Content.decode(message.record());
-        } catch (MalformedException e) {
-            content = new Content(null, message.record(), List.of(new Header(UNDECODABLE, null)), null);
+        if (verifiedFor == null
+                || !verifiedFor.chainHash().equals(message.chainHash())
+                || !verifiedFor.publisher().equals(message.publisher())) {
+            verifiedFor = message;
+            verified = verifiedHeaders(
+                    message.publisherMember(), message.publisherApp(), message.timeMillis(), message.chainHash());
         }
-        return add(content, message.timeMillis());
+        // Not through the message, which would keep what it has unpacked.
+        try {
+            return add(Content.decode(message.record()), verified, message.timeMillis());
+        } catch (MalformedException e) {
+            var marked = new ArrayList<>(verified);
+            marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));
+            return add(new Content(null, message.record(), List.of(), null), marked, message.timeMillis());
+        }
     }
 
-    boolean add(Content content, long certifiedMillis) {
-        RecordHeader[] headers = content.headers().isEmpty()
-                ? NO_HEADERS
-                : content.headers().stream()
-                        .map(header -> new RecordHeader(header.name(), header.value()))
-                        .toArray(RecordHeader[]::new);
+    static List<RecordHeader> verifiedHeaders(String member, String app, long timeMillis, Digest chainHash) {
+        return List.of(
+                header(VerifiedHeaders.PUBLISHER, member + "/" + app),
+                header(VerifiedHeaders.TIME, Long.toString(timeMillis)),
+                header(VerifiedHeaders.CHAIN_HASH, chainHash.toString()));
+    }
+
+    private static RecordHeader header(String name, String value) {
+        return new RecordHeader(name, value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The sender's headers keep their places, and the gateway's follow. */
+    boolean add(Content content, List<RecordHeader> gateways, long certifiedMillis) {
+        var all = new ArrayList<RecordHeader>(content.headers().size() + gateways.size());
+        for (Header header : content.headers()) {
+            if (!VerifiedHeaders.isReserved(header.name())) {
+                all.add(new RecordHeader(header.name(), header.value()));
+            }
+        }
+        all.addAll(gateways);
+        RecordHeader[] headers = all.toArray(RecordHeader[]::new);
         long used = builder == null ? DefaultRecordBatch.RECORD_BATCH_OVERHEAD : builder.estimatedSizeInBytes();
         int size = DefaultRecord.sizeInBytes(
                 Integer.MAX_VALUE, Long.MAX_VALUE, lengthOf(content.key()), lengthOf(content.value()), headers);

@@ -3,6 +3,7 @@ package org.tallystick.gateway.fetch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.App;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.roster.AppId;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
 public final class Receipts {
@@ -27,6 +29,15 @@ public final class Receipts {
         return topic != null && isReceiptsTopic(topic) ? topic.substring(PREFIX.length()) : topic;
     }
 
+    /** Those of the message that it proves. */
+    private static List<RecordHeader> headersOf(Receipt receipt, App app) {
+        AppId publisher = receipt.publisher().app();
+        String member = app.client()
+                .roster()
+                .memberNameAt(receipt.proof().batch().header().governanceHeight(), publisher.member());
+        return OutgoingBatch.verifiedHeaders(member, publisher.name(), receipt.timeMillis(), receipt.chainHash());
+    }
+
     /** One receipt for each fetch. It never fails. */
     static CompletableFuture<PartitionData> fetch(App app, TopicPartition twin, long offset) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
@@ -39,7 +50,10 @@ public final class Receipts {
                         Receipt receipt = found.orElseThrow(() ->
                                 new OffsetOutOfRangeException(partition + " does not hold offset " + offset + "."));
                         var batch = new OutgoingBatch(offset, 0, 0, true);
-                        batch.add(new Content(null, receipt.encode(), List.of(), null), receipt.timeMillis());
+                        batch.add(
+                                new Content(null, receipt.encode(), List.of(), null),
+                                headersOf(receipt, app),
+                                receipt.timeMillis());
                         return Fetches.served(twin.partition(), span, offset + 1, batch.build());
                     });
                 }))

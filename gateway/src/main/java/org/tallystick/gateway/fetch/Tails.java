@@ -22,6 +22,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 
@@ -29,12 +30,22 @@ import org.tallystick.ledger.log.Limits;
 final class Tails implements MessageHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Tails.class);
     private static final long FULL_BYTES = 16L * Limits.MIB;
+
+    /** A subscriber's connections, and what may still arrive once it is paused. */
+    private static final long SUBSCRIBER_BYTES = 256L * Limits.KIB;
+
+    private static final long WINDOW_BYTES = 4L * Limits.MIB;
+
+    /** Reading further ahead than this takes only memory that the user has to spare. */
+    private static final long NEEDED_BYTES = 2L * Limits.MIB;
+
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
     private static final long SECOND_LOOK_MILLIS = 1000;
 
     private final App app;
+    private final MemoryShare memory;
     private final ScheduledExecutorService thread;
     private final Runnable onNews;
     private final Map<TopicPartition, Tail> tails = new HashMap<>();
@@ -45,10 +56,12 @@ final class Tails implements MessageHandler {
     private final AtomicBoolean isDrainDue = new AtomicBoolean();
     private @Nullable Subscriber subscriber;
     private long bytes;
+    private long chargedBytes;
     private boolean isPaused;
 
-    Tails(App app, ScheduledExecutorService thread, Runnable onNews) {
+    Tails(App app, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
         this.app = app;
+        this.memory = memory;
         this.thread = thread;
         this.onNews = onNews;
     }
@@ -117,6 +130,9 @@ final class Tails implements MessageHandler {
 
     private Subscriber subscriber() {
         if (subscriber == null) {
+            if (!charge(bytes + SUBSCRIBER_BYTES)) {
+                throw new ReplicaNotAvailableException(memory.describeLack());
+            }
             subscriber = app.client().newSubscriber(this);
         }
         return subscriber;
@@ -139,13 +155,46 @@ final class Tails implements MessageHandler {
 
     void drop(TopicPartition partition) {
         Tail tail = tails.remove(partition);
+        bytes -= tail == null ? 0 : tail.bytes();
         if (tail != null && subscriber != null) {
-            bytes -= tail.bytes();
             subscriber.unsubscribe(partition);
         }
     }
 
+    /** Makes what the user is charged this much. Returns false if its share is too small. */
+    private boolean charge(long total) {
+        long more = total - chargedBytes;
+        if (more < 0) {
+            memory.give(-more);
+        } else if (more > 0 && !(bytes < NEEDED_BYTES ? memory.take(more) : memory.takeSpare(more))) {
+            return false;
+        }
+        chargedBytes = total;
+        return true;
+    }
+
+    /** The consumer takes what has been read, gets an error that it retries, and so starts again. */
+    private void interrupt() {
+        tails.values().forEach(tail -> tail.error = new ReplicaNotAvailableException("Reading was interrupted."));
+    }
+
+    private void closeSubscriber() {
+        if (subscriber != null) {
+            subscriber.close();
+        }
+        subscriber = null;
+        isPaused = false;
+    }
+
     private void setFlow() {
+        long reserve = subscriber == null ? 0 : SUBSCRIBER_BYTES + (bytes >= FULL_BYTES ? WINDOW_BYTES : 0);
+        if (!charge(bytes + reserve)) {
+            // Pausing would not do, because a paused subscriber still fills its window.
+            closeSubscriber();
+            interrupt();
+            memory.takeAnyway(bytes - chargedBytes);
+            chargedBytes = bytes;
+        }
         if (subscriber != null && isPaused != bytes >= FULL_BYTES) {
             isPaused = !isPaused;
             if (isPaused) {
@@ -191,8 +240,7 @@ final class Tails implements MessageHandler {
             } else {
                 // It does not say which partition has stopped. Starting each again finds that one's own error.
                 LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
-                tails.values()
-                        .forEach(tail -> tail.error = new ReplicaNotAvailableException("Reading was interrupted."));
+                interrupt();
             }
         }
         onNews.run();
@@ -200,7 +248,7 @@ final class Tails implements MessageHandler {
 
     private void take(Message message) {
         Tail tail = tails.get(message.topicPartition());
-        if (tail != null) {
+        if (tail != null && subscriber != null) {
             bytes -= tail.bytes();
             tail.offer(message);
             bytes += tail.bytes();
@@ -209,8 +257,8 @@ final class Tails implements MessageHandler {
 
     void close() {
         tails.clear();
-        if (subscriber != null) {
-            subscriber.close();
-        }
+        closeSubscriber();
+        bytes = 0;
+        charge(0);
     }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -20,6 +21,7 @@ import org.tallystick.client.SavedPositions;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.App;
 import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.InOrder;
@@ -42,23 +44,30 @@ final class Commits {
 
     private static final class Open {
         final SavedPositions positions;
+        final InOrder order = new InOrder();
+
+        /** A gateway that was frozen may have been replaced just before it took the register over, so it looks again after that. */
+        final CompletableFuture<Void> takenOver;
 
         final long sinceNanos = System.nanoTime();
         long usedAtNanos;
         int unwritten;
 
-        Open(SavedPositions positions) {
+        Open(SavedPositions positions, ServingClaim claim) {
             this.positions = positions;
+            this.takenOver = positions.save(Map.of()).thenCompose(_ -> claim.confirmed());
         }
     }
 
     private final App app;
+    private final ServingClaim claim;
     private final ScheduledExecutorService thread;
     private final Map<String, Open> open = new HashMap<>();
     private final InOrder naming = new InOrder();
 
-    Commits(App app, ScheduledExecutorService thread) {
+    Commits(App app, ServingClaim claim, ScheduledExecutorService thread) {
         this.app = app;
+        this.claim = claim;
         this.thread = thread;
     }
 
@@ -72,11 +81,12 @@ final class Commits {
         }
         Open own = open.computeIfAbsent(group, _ -> {
             naming.then(() -> remember(group));
-            return new Open(app.client().savedPositions(group));
+            return new Open(app.client().savedPositions(group), claim);
         });
         own.unwritten++;
-        return forConsumers(own.positions
-                .save(bookmarks)
+        return forConsumers(own.order
+                .then(() -> own.takenOver.thenApply(_ -> own.positions.save(bookmarks)))
+                .thenCompose(saved -> saved)
                 .whenCompleteAsync(
                         (_, error) -> {
                             own.unwritten--;
@@ -127,11 +137,12 @@ final class Commits {
                 .whenComplete((_, _) -> register.close());
     }
 
-    private static <T> CompletableFuture<T> forConsumers(CompletableFuture<T> result) {
+    /** Bounds the wait, and turns a failure into one that consumers know in answer to any request about groups. */
+    static <T> CompletableFuture<T> forConsumers(CompletableFuture<T> result) {
         return result.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(error -> {
             ApiException cause = Failures.asKafkas(error);
             throw switch (cause) {
-                case RetriableException _ -> new CoordinatorLoadInProgressException(cause.getMessage());
+                case RetriableException _ -> new CoordinatorNotAvailableException(cause.getMessage());
                 case RecordTooLargeException _ -> new InvalidCommitOffsetSizeException(cause.getMessage());
                 case PolicyViolationException _, AuthorizationException _ ->
                     new GroupAuthorizationException(cause.getMessage());

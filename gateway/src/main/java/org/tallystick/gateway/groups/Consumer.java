@@ -5,13 +5,19 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.wire.MemoryShare;
 
 /** One member of a consumer group. ("Member" is taken: it is an organization that runs the exchange.) */
 final class Consumer {
+    private static final long BYTES_AROUND_A_PART = 256;
+
     final String id;
     final String clientId;
     final String clientHost;
+    private final MemoryShare memory;
+    private long chargedBytes;
     JoinGroupRequestData terms;
     byte[] assignment = {};
     long heardAtMillis;
@@ -23,11 +29,28 @@ final class Consumer {
     @Nullable
     CompletableFuture<SyncGroupResponseData> syncing;
 
-    Consumer(String id, String clientId, String clientHost, JoinGroupRequestData terms) {
+    Consumer(String id, Coordinator.Caller caller, JoinGroupRequestData terms) {
         this.id = id;
-        this.clientId = clientId;
-        this.clientHost = clientHost;
+        this.clientId = caller.clientId();
+        this.clientHost = caller.host();
+        this.memory = caller.memory();
         this.terms = terms;
+    }
+
+    /** Its terms and its assignment outlive its connection, so its user is charged for them until {@link #release}. */
+    void charge() {
+        release();
+        chargedBytes = BYTES_AROUND_A_PART
+                + clientId.length()
+                + assignment.length
+                + terms.size(new ObjectSerializationCache(), JoinGroupRequestData.HIGHEST_SUPPORTED_VERSION)
+                + BYTES_AROUND_A_PART * terms.protocols().size();
+        memory.takeAnyway(chargedBytes);
+    }
+
+    void release() {
+        memory.give(chargedBytes);
+        chargedBytes = 0;
     }
 
     boolean speaks(String protocol) {

@@ -63,7 +63,7 @@ final class ConsumerGroup {
     }
 
     CompletableFuture<JoinGroupResponseData> join(
-            JoinGroupRequestData request, String clientId, String clientHost, long nowMillis) {
+            JoinGroupRequestData request, Coordinator.Caller caller, long nowMillis) {
         Errors objection = objectionTo(request);
         if (objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
@@ -72,15 +72,14 @@ final class ConsumerGroup {
         if (consumer == null) {
             holderOf(request.groupInstanceId())
                     .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
+            String clientId = caller.clientId();
             consumer = new Consumer(
-                    clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(),
-                    clientId,
-                    clientHost,
-                    request);
+                    clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(), caller, request);
             consumers.put(consumer.id, consumer);
         }
         consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
         consumer.terms = request;
+        consumer.charge();
         var answer = new CompletableFuture<JoinGroupResponseData>();
         consumer.joining = answer;
         rebalance(nowMillis);
@@ -138,6 +137,7 @@ final class ConsumerGroup {
 
     private void remove(Consumer consumer, Errors why, long nowMillis) {
         consumers.remove(consumer.id);
+        consumer.release();
         consumer.turnAway(why, nowMillis);
         rebalance(nowMillis);
     }
@@ -200,6 +200,7 @@ final class ConsumerGroup {
                 Optional.ofNullable(consumers.get(share.memberId()))
                         .ifPresent(owner -> owner.assignment = share.assignment());
             }
+            consumers.values().forEach(Consumer::charge);
         }
         if (state == State.STABLE) {
             consumers
@@ -247,6 +248,11 @@ final class ConsumerGroup {
         remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
         onTime(nowMillis);
         return Errors.NONE;
+    }
+
+    /** Sends its consumers to look for another coordinator. */
+    void dissolve(long nowMillis) {
+        List.copyOf(consumers.values()).forEach(consumer -> remove(consumer, Errors.NOT_COORDINATOR, nowMillis));
     }
 
     DescribedGroup describe() {

@@ -3,13 +3,18 @@ package org.tallystick.gateway.groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -31,12 +36,18 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.apache.kafka.common.requests.RequestHeader;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.Receipts;
 import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.ledger.governance.Right;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
 public final class Coordinator {
@@ -44,14 +55,29 @@ public final class Coordinator {
     private static final int MAX_NAME_LENGTH = 255;
     private static final long TICK_MILLIS = 100;
 
+    /** Who sent a request. */
+    public record Caller(String clientId, String host, MemoryShare memory) {}
+
+    private final App app;
+    private final ServingClaim claim;
     private final ScheduledExecutorService thread;
     private final Map<String, ConsumerGroup> groups = new HashMap<>();
     private final Commits commits;
+    private final Future<?> ticks;
 
-    public Coordinator(App app, ScheduledExecutorService thread) {
+    /** @param thread the claim's */
+    public Coordinator(App app, ServingClaim claim, ScheduledExecutorService thread) {
+        this.app = app;
+        this.claim = claim;
         this.thread = thread;
-        this.commits = new Commits(app, thread);
-        thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        this.commits = new Commits(app, claim, thread);
+        this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Call it on its thread, once the claim is lost. */
+    public void close() {
+        ticks.cancel(false);
+        groups.values().forEach(group -> group.dissolve(now()));
     }
 
     private static long now() {
@@ -64,16 +90,48 @@ public final class Coordinator {
         commits.closeIdle();
     }
 
-    /** Takes any of the requests about groups. */
-    public CompletableFuture<ApiMessage> answer(RequestHeader header, AbstractRequest request, String clientHost) {
-        return CompletableFuture.supplyAsync(
-                        () -> route(Objects.requireNonNullElse(header.clientId(), ""), request, clientHost), thread)
+    /**
+     * Takes any of the requests about groups. Each waits until no other gateway can be serving the app, so that a group never
+     * runs in two places.
+     *
+     * @param order of the connection, whose commits must be stored as they came
+     */
+    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller, InOrder order) {
+        CompletableFuture<Map<TopicPartition, Errors>> ready =
+                Commits.forConsumers(Futures.attempt(() -> objectionsTo(request))
+                        .thenCompose(objections -> claim.confirmed().thenApply(_ -> objections)));
+        return order.then(() -> ready.thenApplyAsync(objections -> route(request, caller, objections), thread))
                 .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
     }
 
-    private CompletableFuture<? extends ApiMessage> route(String clientId, AbstractRequest request, String clientHost) {
+    /** An offset can be committed only for a partition that exists, and that the app may read. */
+    private CompletableFuture<Map<TopicPartition, Errors>> objectionsTo(AbstractRequest request) {
+        Set<TopicPartition> partitions = request.data() instanceof OffsetCommitRequestData commit
+                ? OffsetMessages.bookmarksIn(commit).keySet()
+                : Set.of();
+        var objections = new ConcurrentHashMap<TopicPartition, Errors>();
+        return Futures.forEach(
+                        partitions,
+                        asked -> app.partition(Receipts.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                                .exceptionally(error -> {
+                                    ApiException cause = Failures.asKafkas(error);
+                                    if (!(cause instanceof UnknownTopicOrPartitionException
+                                            || cause instanceof TopicAuthorizationException)) {
+                                        throw cause;
+                                    }
+                                    objections.put(asked, Errors.forException(cause));
+                                    return asked;
+                                }))
+                .thenApply(_ -> objections);
+    }
+
+    private CompletableFuture<? extends ApiMessage> route(
+            AbstractRequest request, Caller caller, Map<TopicPartition, Errors> objections) {
+        if (claim.lost().isDone()) {
+            throw Errors.NOT_COORDINATOR.exception();
+        }
         return switch (request.data()) {
-            case JoinGroupRequestData join -> group(join.groupId()).join(join, clientId, clientHost, now());
+            case JoinGroupRequestData join -> group(join.groupId()).join(join, caller, now());
             case SyncGroupRequestData sync -> group(sync.groupId()).sync(sync, now());
             case HeartbeatRequestData beat ->
                 CompletableFuture.completedFuture(new HeartbeatResponseData()
@@ -81,7 +139,7 @@ public final class Coordinator {
                                 .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
                                 .code()));
             case LeaveGroupRequestData _ -> CompletableFuture.completedFuture(leave((LeaveGroupRequest) request));
-            case OffsetCommitRequestData commit -> commit(commit);
+            case OffsetCommitRequestData commit -> commit(commit, objections);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
                 Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
@@ -112,13 +170,18 @@ public final class Coordinator {
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request) {
+    private CompletableFuture<OffsetCommitResponseData> commit(
+            OffsetCommitRequestData request, Map<TopicPartition, Errors> objections) {
         Errors objection = group(request.groupId()).objectionToCommit(request, now());
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
-        return commits.commit(request.groupId(), OffsetMessages.bookmarksIn(request))
-                .thenApply(_ -> OffsetCommitRequest.getErrorResponse(request, Errors.NONE));
+        Map<TopicPartition, Bookmark> bookmarks = OffsetMessages.bookmarksIn(request);
+        bookmarks.keySet().removeAll(objections.keySet());
+        OffsetCommitResponseData answer = OffsetMessages.answerTo(request, objections);
+        return bookmarks.isEmpty()
+                ? CompletableFuture.completedFuture(answer)
+                : commits.commit(request.groupId(), bookmarks).thenApply(_ -> answer);
     }
 
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {

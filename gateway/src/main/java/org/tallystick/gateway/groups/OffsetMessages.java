@@ -12,10 +12,13 @@ import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
@@ -45,6 +48,16 @@ final class OffsetMessages {
             }
         }
         return bookmarks;
+    }
+
+    static OffsetCommitResponseData answerTo(OffsetCommitRequestData request, Map<TopicPartition, Errors> objections) {
+        OffsetCommitResponseData answer = OffsetCommitRequest.getErrorResponse(request, Errors.NONE);
+        answer.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(part -> part.setErrorCode(objections
+                                .getOrDefault(new TopicPartition(topic.name(), part.partitionIndex()), Errors.NONE)
+                                .code())));
+        return answer;
     }
 
     static OffsetFetchResponseGroup answerTo(OffsetFetchRequestGroup asked, Bookmarks saved) {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
+import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 
 /** One partition's part of a produce request, unpacked. */
@@ -34,6 +35,10 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
 
     boolean isIdempotent() {
         return producerId != RecordBatch.NO_PRODUCER_ID;
+    }
+
+    IncomingBatch withoutContents() {
+        return new IncomingBatch(producerId, epoch, firstSequence, List.of(), 0);
     }
 
     /** @throws ApiException with the error for the client */
@@ -102,6 +107,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
         List<Header> headers = record.headers().length == 0
                 ? List.of()
                 : Arrays.stream(record.headers())
+                        .filter(header -> !VerifiedHeaders.isReserved(header.key()))
                         .map(header -> new Header(header.key(), header.value()))
                         .toList();
         return new Content(

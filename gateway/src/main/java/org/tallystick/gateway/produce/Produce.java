@@ -4,9 +4,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -18,41 +19,34 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseC
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tallystick.client.Publisher;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.App;
 import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Names;
 
 /** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
 public final class Produce {
-    private static final Logger LOG = LoggerFactory.getLogger(Produce.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Batches stay with the client library after their request has timed out, so this bounds them during an outage. */
-    private static final long MAX_UNSETTLED_BYTES = 256L * Limits.MIB;
-
+    private static final int MAX_PARTITIONS = 16_384;
     private static final long UNKNOWN_OFFSET = -1;
 
     private final App app;
-    private final int plainInstance;
-    private final Leases leases;
-    private final AtomicLong unsettledBytes = new AtomicLong();
+    private final IdempotentProducers idempotent;
     private @Nullable Publisher plain;
 
-    /** @param gatewayId tells apart the gateways that hold one credential */
-    public Produce(App app, int gatewayId, Duration producerIdle) {
+    /** @param thread the claim's */
+    public Produce(App app, ServingClaim claim, Executor thread, Duration producerIdle) {
         this.app = app;
-        this.leases = new Leases(app, gatewayId, producerIdle);
-        this.plainInstance = Leases.instanceOf(gatewayId, Leases.MAX_LEASES);
+        this.idempotent = new IdempotentProducers(app.client(), claim, thread, producerIdle);
     }
 
     public static ApiException noTransactions() {
@@ -71,12 +65,18 @@ public final class Produce {
     }
 
     /** @param order of the connection, whose batches must reach the publishers as they came */
-    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, InOrder order) {
+    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, MemoryShare memory, InOrder order) {
+        if (request.data().topicData().stream()
+                        .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
+                        .sum()
+                > MAX_PARTITIONS) {
+            throw new InvalidRequestException("a produce request names too many partitions");
+        }
         return Futures.forEach(
                         request.data().topicData(),
                         topic -> Futures.forEach(
                                         topic.partitionData(),
-                                        part -> answer(topic.name(), part, request.timeout(), order))
+                                        part -> answer(topic.name(), part, request.timeout(), memory, order))
                                 .thenApply(parts -> new TopicProduceResponse()
                                         .setName(topic.name())
                                         .setPartitionResponses(parts)))
@@ -85,9 +85,9 @@ public final class Produce {
     }
 
     private CompletableFuture<PartitionProduceResponse> answer(
-            String topic, PartitionProduceData part, int timeoutMillis, InOrder order) {
+            String topic, PartitionProduceData part, int timeoutMillis, MemoryShare memory, InOrder order) {
         var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
-        return Futures.attempt(() -> publish(topic, part, order))
+        return Futures.attempt(() -> publish(topic, part, memory, order))
                 .thenApply(Produce::baseOffsetOf)
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
@@ -99,48 +99,35 @@ public final class Produce {
                 });
     }
 
-    private CompletableFuture<List<Receipt>> publish(String topic, PartitionProduceData part, InOrder order) {
-        if (unsettledBytes.get() > MAX_UNSETTLED_BYTES) {
-            throw new NotEnoughReplicasException(
-                    "The gateway holds all the unacknowledged messages that it can. The exchange may have no quorum.");
-        }
+    /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
+    private CompletableFuture<List<Receipt>> publish(
+            String topic, PartitionProduceData part, MemoryShare memory, InOrder order) {
         IncomingBatch batch = IncomingBatch.of(part.records());
-        unsettledBytes.addAndGet(batch.bytes());
-        CompletableFuture<TopicPartition> allowed = app.partition(topic, part.index(), Right.PUBLISH);
-        return order.then(() -> allowed.thenApply(partition ->
-                        batch.isIdempotent() ? leases.publish(partition, batch) : publishPlainly(partition, batch)))
-                .thenCompose(receipts -> receipts)
-                .whenComplete((_, error) -> {
-                    unsettledBytes.addAndGet(-batch.bytes());
-                    if (Failures.is(Failure.FENCED, error)) {
-                        LOG.error(
-                                "Another gateway publishes as {} with the same --id, and they fence each other. Give each its own.",
-                                app.name());
-                    }
-                });
+        boolean isTaken = memory.takeForBatch(batch.bytes());
+        int charged = isTaken ? batch.bytes() : 0;
+        CompletableFuture<TopicPartition> allowed = isTaken
+                ? app.partition(topic, part.index(), Right.PUBLISH)
+                : CompletableFuture.failedFuture(new NotEnoughReplicasException(memory.describeLack()));
+        // Even a batch that is refused counts in its producer's order, but it must not be kept while it waits for its
+        // turn.
+        IncomingBatch kept = isTaken ? batch : batch.withoutContents();
+        CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
+                ? idempotent.publish(new TopicPartition(topic, part.index()), kept, allowed)
+                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, kept)))
+                        .thenCompose(sent -> sent);
+        return receipts.whenComplete((_, _) -> memory.give(charged));
     }
 
-    /** Producers that are not idempotent share one publisher. */
+    /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
     private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, IncomingBatch batch) {
-        Publisher publisher = plainPublisher();
-        return Futures.forEach(publisher.sendTogether(partition, null, batch.contents()), receipt -> receipt)
-                .whenComplete((_, error) -> {
-                    if (Failures.is(Failure.FENCED, error)) {
-                        forget(publisher);
-                    }
-                });
+        return Futures.forEach(plainPublisher().sendTogether(partition, null, batch.contents()), receipt -> receipt);
     }
 
     private synchronized Publisher plainPublisher() {
         if (plain == null) {
-            plain = app.client().newPublisher(PublisherOptions.DEFAULT.withInstance(plainInstance));
+            plain = app.client().newPublisher(PublisherOptions.DEFAULT);
         }
         return plain;
-    }
-
-    private synchronized void forget(Publisher fenced) {
-        fenced.abort();
-        plain = fenced.equals(plain) ? null : plain;
     }
 
     /** Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between. */

@@ -28,6 +28,7 @@ import org.apache.kafka.common.requests.SaslHandshakeRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.transport.config.ClientProfile;
 
 /** One Kafka client's connection. Requests are worked on side by side, and answered in the order in which they came. */
@@ -36,15 +37,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int MAX_UNANSWERED = 256;
     private static final int LOGIN_SECONDS = 30;
 
+    /** For all requests together until it has logged in. */
+    private static final int MAX_BYTES_BEFORE_LOGIN = 16 * Limits.KIB;
+
+    private static final int BYTES_AROUND_A_REQUEST = 512;
+
+    /** A few bytes name a topic or a partition, and become several objects. Records are charged when they are unpacked. */
+    private static final int GROWTH_WHEN_PARSED = 32;
+
     private static final class Exchange {
         final RequestHeader header;
-        final int bytes;
+        final long bytes;
         final boolean wantsAnswer;
 
         @Nullable
         ApiMessage answer;
 
-        Exchange(RequestHeader header, int bytes, boolean wantsAnswer) {
+        Exchange(RequestHeader header, long bytes, boolean wantsAnswer) {
             this.header = header;
             this.bytes = bytes;
             this.wantsAnswer = wantsAnswer;
@@ -56,14 +65,66 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Session.Source sessions;
     private final Deque<ByteBuffer> unread = new ArrayDeque<>();
     private final Deque<Exchange> unanswered = new ArrayDeque<>();
+    private final UserShares shares;
     private long unansweredBytes;
+    private long bytesBeforeLogin;
+
+    /** Null until the first request after logging in. From then on, all that the connection holds is charged to it. */
+    private @Nullable MemoryShare memory;
+
+    private long chargedBytes;
+    private volatile long heardAtNanos = System.nanoTime();
     private @Nullable Session session;
     private boolean isWorking;
 
-    Connection(Channel channel, Login login, Session.Source sessions) {
+    Connection(Channel channel, Login login, UserShares shares, Session.Source sessions) {
         this.channel = channel;
         this.login = login;
+        this.shares = shares;
         this.sessions = sessions;
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    /** Any thread may call it. */
+    long heardAtNanos() {
+        return heardAtNanos;
+    }
+
+    void onRequestBegins(int length) {
+        heardAtNanos = System.nanoTime();
+        if (login.profile() == null) {
+            bytesBeforeLogin += length + BYTES_AROUND_A_REQUEST;
+            if (bytesBeforeLogin > MAX_BYTES_BEFORE_LOGIN) {
+                throw new IllegalSaslStateException("it sent too much before logging in");
+            }
+            return;
+        }
+        if (memory == null) {
+            memory = shares.addUser(login.user(), this);
+        }
+        charge(BYTES_AROUND_A_REQUEST);
+    }
+
+    /** Closing is the last resort: a user that is short of memory is first slowed down. */
+    void charge(long bytes) {
+        if (memory != null) {
+            if (!memory.take(bytes)) {
+                throw new InvalidRequestException(memory.describeLack());
+            }
+            chargedBytes += bytes;
+        }
+    }
+
+    private void release(long bytes) {
+        if (memory != null) {
+            // What came before logging in was not charged, and closing gives back all at once.
+            long given = Math.min(bytes, chargedBytes);
+            memory.give(given);
+            chargedBytes -= given;
+        }
     }
 
     @Override
@@ -110,12 +171,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // One fetch at a time, or a client that never reads could have many large answers made.
         boolean hasRoom = channel.isWritable()
                 && unanswered.size() < (login.profile() == null ? 1 : MAX_UNANSWERED)
-                && unansweredBytes < Frames.MAX_BYTES;
-        if (unread.isEmpty() || !hasRoom || (isFetch(unread.element()) && isFetching())) {
+                && unansweredBytes < Frames.MAX_BYTES
+                && (unanswered.isEmpty() || memory == null || memory.hasSpare());
+        if (unread.isEmpty() || !hasRoom || (isOf(ApiKeys.FETCH, unread.element()) && isFetching())) {
             return false;
         }
         ByteBuffer frame = unread.remove();
-        int bytes = frame.remaining();
+        long growth = isOf(ApiKeys.PRODUCE, frame) ? 0 : (long) GROWTH_WHEN_PARSED * frame.remaining();
+        charge(growth);
+        long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
         RequestHeader header = RequestHeader.parse(frame);
         if (header.apiKey() == ApiKeys.API_VERSIONS && !Apis.takes(ApiKeys.API_VERSIONS, header.apiVersion())) {
             // Said in the oldest version, which is how a newer client finds one that both speak.
@@ -139,8 +203,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return true;
     }
 
-    private static boolean isFetch(ByteBuffer frame) {
-        return frame.remaining() >= Short.BYTES && frame.getShort(0) == ApiKeys.FETCH.id;
+    private static boolean isOf(ApiKeys api, ByteBuffer frame) {
+        return frame.remaining() >= Short.BYTES && frame.getShort(0) == api.id;
     }
 
     private boolean isFetching() {
@@ -160,12 +224,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
             case SaslAuthenticateRequest attempt -> login.check(attempt);
             default -> {
-                if (profile == null) {
+                if (profile == null || memory == null) {
                     throw new IllegalSaslStateException("it sent " + header.apiKey() + " before logging in");
                 }
                 if (session == null) {
                     session = sessions.open(
                             profile,
+                            memory,
                             channel.eventLoop(),
                             "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString());
                 }
@@ -193,12 +258,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         unanswered.remove();
         unansweredBytes -= next.bytes;
+        release(next.bytes);
         if (next.wantsAnswer) {
             ResponseHeader header = next.header.toResponseHeader();
             ByteBuffer bytes = RequestUtils.serialize(
                     header.data(), header.headerVersion(), next.answer, next.header.apiVersion());
-            channel.write(Unpooled.copyInt(bytes.remaining()));
+            int length = bytes.remaining();
+            charge(length);
+            channel.write(Unpooled.copyInt(length));
             var written = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+            written.addListener(_ -> release(length));
             if (login.hasFailed()) {
                 written.addListener(_ -> channel.close());
             }
@@ -223,5 +292,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (session != null) {
             session.close();
         }
+        unread.clear();
+        unanswered.clear();
+        release(chargedBytes);
     }
 }

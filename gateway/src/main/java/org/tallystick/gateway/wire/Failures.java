@@ -33,6 +33,7 @@ public final class Failures {
         return switch (causeOf(error)) {
             case ApiException known -> known;
             case ClientException known -> errorOf(known.failure()).exception(known.getMessage());
+            case ServedElsewhere end -> Errors.NOT_LEADER_OR_FOLLOWER.exception(end.getMessage());
             case MalformedException malformed -> Errors.INVALID_REQUEST.exception(malformed.getMessage());
             case TimeoutException _ ->
                 Errors.REQUEST_TIMED_OUT.exception("The exchange did not answer in time. It may have no quorum.");
@@ -52,7 +53,8 @@ public final class Failures {
             case GAP -> Errors.OFFSET_OUT_OF_RANGE;
             case FORBIDDEN, REVOKED, NOT_AUTHENTIC -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case TOPIC_NOT_CREATED, OVER_QUOTA -> Errors.POLICY_VIOLATION;
-            case UNAVAILABLE, TIMED_OUT, OUTCOME_UNKNOWN, BUFFER_FULL, FENCED, CLOSED -> Errors.REQUEST_TIMED_OUT;
+            case UNAVAILABLE, TIMED_OUT, OUTCOME_UNKNOWN, BUFFER_FULL, FENCED, ID_EXPIRED, CLOSED ->
+                Errors.REQUEST_TIMED_OUT;
             default -> Errors.UNKNOWN_SERVER_ERROR;
         };
     }

@@ -6,34 +6,50 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
 /** Cuts the stream into requests. Each is copied to the heap, because what is decoded from it points into it. */
 final class Frames extends ByteToMessageDecoder {
     static final int MAX_BYTES = 16 * Limits.MIB;
-    static final int MAX_BYTES_BEFORE_LOGIN = 16 * Limits.KIB;
 
-    private final BooleanSupplier isLoggedIn;
+    private final Connection connection;
+    private int length;
 
-    Frames(BooleanSupplier isLoggedIn) {
-        this.isLoggedIn = isLoggedIn;
+    /** It grows as the bytes come, so that merely announcing a large request takes no memory. */
+    private @Nullable ByteBuffer frame;
+
+    Frames(Connection connection) {
+        this.connection = connection;
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        if (in.readableBytes() < Integer.BYTES) {
+        if (!context.channel().isActive()) {
+            in.skipBytes(in.readableBytes());
             return;
         }
-        int length = in.getInt(in.readerIndex());
-        if (length < 0 || length > (isLoggedIn.getAsBoolean() ? MAX_BYTES : MAX_BYTES_BEFORE_LOGIN)) {
-            in.skipBytes(in.readableBytes());
-            throw new DecoderException("a request claims to have " + length + " bytes");
+        if (frame == null) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            length = in.readInt();
+            if (length < 0 || length > MAX_BYTES) {
+                throw new DecoderException("a request claims to have " + length + " bytes");
+            }
+            connection.onRequestBegins(length);
+            frame = ByteBuffer.allocate(0);
         }
-        if (in.readableBytes() >= Integer.BYTES + length) {
-            byte[] frame = new byte[length];
-            in.skipBytes(Integer.BYTES).readBytes(frame);
-            out.add(ByteBuffer.wrap(frame));
+        int count = Math.min(length - frame.position(), in.readableBytes());
+        if (count > frame.remaining()) {
+            int capacity = Math.min(length, 2 * (frame.position() + count));
+            connection.charge(capacity - frame.capacity());
+            frame = ByteBuffer.allocate(capacity).put(frame.flip());
+        }
+        in.readBytes(frame.array(), frame.position(), count);
+        if (frame.position(frame.position() + count).position() == length) {
+            out.add(frame.flip());
+            frame = null;
         }
     }
 }

@@ -3,6 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -16,6 +17,11 @@ public final class Futures {
         List<CompletableFuture<R>> answers = items.stream().map(ask).toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Called on the thread, it makes whatever follows the future run there too. */
+    public static <T> CompletableFuture<T> on(Executor thread, CompletableFuture<T> future) {
+        return future.isDone() ? future : future.whenCompleteAsync((_, _) -> {}, thread);
     }
 
     /** Turns what {@code work} throws into its result, so that it fails one item of a request and not the connection. */

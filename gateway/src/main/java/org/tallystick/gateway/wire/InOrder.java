@@ -3,6 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -11,11 +12,22 @@ public final class InOrder {
     private final AtomicReference<CompletableFuture<?>> last =
             new AtomicReference<>(CompletableFuture.completedFuture(null));
 
+    private final Executor later;
+
+    public InOrder() {
+        this(ForkJoinPool.commonPool());
+    }
+
+    /** @param later runs the steps that had to wait */
+    public InOrder(Executor later) {
+        this.later = later;
+    }
+
     public <T> CompletableFuture<T> then(Supplier<CompletableFuture<T>> step) {
         var result = new CompletableFuture<T>();
         CompletableFuture<?> before = Objects.requireNonNull(last.getAndSet(result));
-        // On another thread if it had to wait: a long queue that ran on one stack would overflow it.
-        Executor thread = before.isDone() ? Runnable::run : result.defaultExecutor();
+        // As a new task if it had to wait: a long queue that ran on one stack would overflow it.
+        Executor thread = before.isDone() ? Runnable::run : later;
         before.whenCompleteAsync(
                 (_, _) -> Futures.attempt(step).whenComplete((value, error) -> {
                     var _ = error == null ? result.complete(value) : result.completeExceptionally(error);

@@ -15,30 +15,18 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
 /** The port that Kafka clients connect to. */
 public final class Listener implements AutoCloseable {
-    private static final int MAX_CONNECTIONS = 4096;
-    private static final int MAX_WAITING_LOGINS = 1024;
     private static final int READ_BYTES = 256 * Limits.KIB;
 
     private final EventLoopGroup threads;
-    private final ExecutorService checker = new ThreadPoolExecutor(
-            2,
-            2,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_WAITING_LOGINS),
-            new DefaultThreadFactory("gateway-login", true));
-    private final AtomicInteger connections = new AtomicInteger();
+    private final PasswordChecks passwordChecks = new PasswordChecks();
+    private final UserShares shares = new UserShares();
     private final Channel port;
 
     /** It accepts nobody until {@link #open}. */
@@ -62,7 +50,7 @@ public final class Listener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        admit(channel, tls, new Login(entrance, checker), sessions);
+                        admit(channel, tls, new Login(entrance, passwordChecks.of(channel), sessions), sessions);
                     }
                 })
                 .bind(address)
@@ -88,19 +76,20 @@ public final class Listener implements AutoCloseable {
     }
 
     private void admit(SocketChannel channel, @Nullable SslContext tls, Login login, Session.Source sessions) {
-        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > MAX_CONNECTIONS) {
-            channel.close();
-            return;
-        }
+        shares.addStranger(channel);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new Frames(() -> login.profile() != null), new Connection(channel, login, sessions));
+        var connection = new Connection(channel, login, shares, sessions);
+        channel.pipeline().addLast(new Frames(connection), connection);
     }
 
     public void open() {
         port.config().setAutoRead(true);
+    }
+
+    public void stopAccepting() {
+        port.close();
     }
 
     public int port() {
@@ -114,7 +103,7 @@ public final class Listener implements AutoCloseable {
 
     @Override
     public void close() {
-        checker.shutdownNow();
+        passwordChecks.close();
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

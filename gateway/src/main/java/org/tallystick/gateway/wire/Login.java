@@ -2,6 +2,7 @@ package org.tallystick.gateway.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
@@ -19,12 +20,14 @@ final class Login {
 
     private final @Nullable Users users;
     private final Executor checker;
+    private final Session.Source sessions;
+    private volatile String user = "The app";
     private volatile @Nullable ClientProfile profile;
     private volatile boolean hasFailed;
     private boolean hasBegun;
 
-    /** @param checker passwords are slow to check on purpose, so it is done away from the sockets */
-    Login(Entrance entrance, Executor checker) {
+    Login(Entrance entrance, Executor checker, Session.Source sessions) {
+        this.sessions = sessions;
         this.users = entrance instanceof Entrance.ByPassword locked ? locked.users() : null;
         this.profile = entrance instanceof Entrance.Open(ClientProfile only) ? only : null;
         this.checker = checker;
@@ -34,6 +37,11 @@ final class Login {
     @Nullable
     ClientProfile profile() {
         return profile;
+    }
+
+    /** Whose share its memory and its connection count against. */
+    String user() {
+        return user;
     }
 
     boolean hasFailed() {
@@ -59,19 +67,31 @@ final class Login {
         }
         hasBegun = false;
         String[] parts = new String(request.data().authBytes(), StandardCharsets.UTF_8).split("\0", -1);
+        boolean isWellFormed = parts.length == 3 && (parts[0].isEmpty() || parts[0].equals(parts[1]));
         return CompletableFuture.supplyAsync(
-                () -> {
-                    if (parts.length == 3 && (parts[0].isEmpty() || parts[0].equals(parts[1]))) {
-                        profile = known.profileOf(parts[1], parts[2]).orElse(null);
-                    }
-                    hasFailed = profile == null;
-                    return hasFailed
-                            ? new SaslAuthenticateResponseData()
-                                    .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-                                    .setErrorMessage(
-                                            "The user name or the password is wrong. Whoever runs this gateway can set them.")
-                            : new SaslAuthenticateResponseData();
-                },
-                checker);
+                        () -> isWellFormed ? known.profileOf(parts[1], parts[2]) : Optional.<ClientProfile>empty(),
+                        checker)
+                .thenCompose(found -> found.map(app -> admit(parts[1], app))
+                        .orElseGet(() -> CompletableFuture.completedFuture(fail(
+                                "The user name or the password is wrong. Whoever runs this gateway can set them."))));
+    }
+
+    private CompletableFuture<SaslAuthenticateResponseData> admit(String name, ClientProfile app) {
+        return sessions.admit(app).handle((_, refusal) -> {
+            if (refusal != null) {
+                return fail(Failures.causeOf(refusal).getMessage());
+            }
+            user = name;
+            profile = app;
+            return new SaslAuthenticateResponseData();
+        });
+    }
+
+    /** This is the one error whose text every client shows. */
+    private SaslAuthenticateResponseData fail(@Nullable String reason) {
+        hasFailed = true;
+        return new SaslAuthenticateResponseData()
+                .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+                .setErrorMessage(reason);
     }
 }

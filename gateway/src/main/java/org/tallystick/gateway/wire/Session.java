@@ -16,7 +16,10 @@ public interface Session {
 
     /** Opens sessions. */
     interface Source {
+        /** Called at each login. Fails with {@link ServedElsewhere} if the user must be turned away. */
+        CompletableFuture<Void> admit(ClientProfile profile);
+
         /** @param thread the connection's */
-        Session open(ClientProfile profile, ScheduledExecutorService thread, String clientHost);
+        Session open(ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost);
     }
 }

@@ -1,0 +1,239 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.ledger.log.Limits;
+
+/** Whatever strangers and other users do, a real client gets in, produces and consumes. */
+@SuppressWarnings("NullAway.Init")
+class GatewayFloodsTest {
+    @TempDir
+    static Path folder;
+
+    private static Rig rig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        rig = new Rig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    private final List<AutoCloseable> held = new ArrayList<>();
+    private final int port = Rig.freePort();
+    private final String ana = rig.name("ana");
+    private final String mallory = rig.name("mallory");
+
+    @AfterEach
+    void letGo() throws Exception {
+        for (AutoCloseable each : held) {
+            each.close();
+        }
+    }
+
+    private TallyProcess startWithPasswords() throws IOException {
+        rig.addUser(ana);
+        rig.addUser(mallory);
+        return hold(rig.startGatewayWithPasswords(port));
+    }
+
+    private <T extends AutoCloseable> T hold(T open) {
+        held.add(open);
+        return open;
+    }
+
+    private Wire connectOverTls(String fromAddress) throws IOException, GeneralSecurityException {
+        var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
+            trusted.setCertificateEntry(
+                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        var tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", port, InetAddress.getByName(fromAddress), 0);
+        socket.setTcpNoDelay(true);
+        return hold(new Wire(socket));
+    }
+
+    private Wire logInAsMallory() throws IOException, GeneralSecurityException {
+        Wire wire = connectOverTls("127.0.0.1");
+        wire.beginHandshake();
+        wire.sendPassword(mallory, "secret");
+        wire.receive();
+        return wire;
+    }
+
+    /** With large records, and well within the 30 seconds after which sockets that have not logged in are closed anyway. */
+    private static void requireServed(String... settings) throws Exception {
+        String topic = rig.topic(1);
+        String large = "x".repeat(900_000);
+        var all = new ArrayList<>(List.of(settings));
+        all.addAll(List.of("max.block.ms=15000", "delivery.timeout.ms=60000", "auto.offset.reset=earliest"));
+        try (var producer = rig.producer(all.toArray(String[]::new));
+                var consumer = rig.consumer(all.toArray(String[]::new))) {
+            for (int n = 0; n < 5; n++) {
+                producer.send(new ProducerRecord<>(topic, large)).get();
+            }
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            assertThat(Rig.poll(consumer, 5)).map(ConsumerRecord::value).containsOnly(large);
+        }
+    }
+
+    @Test
+    void silentSocketsFromTheSameAddressKeepNobodyOut() throws Exception {
+        startWithPasswords();
+        for (int n = 0; n < 4_500; n++) {
+            hold(new Wire(port));
+            hold(new Wire(rig.port));
+        }
+
+        requireServed(rig.loginAs(ana, port));
+        requireServed();
+    }
+
+    @Test
+    void socketsThatBeginARequestAndFallSilentKeepNobodyOut() throws Exception {
+        for (int n = 0; n < 4_500; n++) {
+            hold(new Socket("127.0.0.1", rig.port)).getOutputStream().write(new byte[] {1, 0, 0, 0, 0});
+        }
+
+        requireServed();
+    }
+
+    @Test
+    void guessesFromAnotherAddressDoNotHoldUpALogin() throws Exception {
+        startWithPasswords();
+        // The app's first login takes longer, as it claims the app.
+        logInAsMallory();
+        var guessers = new ArrayList<Wire>();
+        for (int n = 0; n < 400; n++) {
+            guessers.add(connectOverTls("127.0.0.9"));
+            guessers.getLast().beginHandshake();
+        }
+        for (Wire guesser : guessers) {
+            guesser.sendPassword(ana, "a guess");
+        }
+
+        logInAsMallory();
+        assertThat(guessers.stream().filter(Wire::isQuiet))
+                .as("guesses that still wait")
+                .hasSizeGreaterThan(100);
+    }
+
+    @Test
+    void oneUserCannotTakeTheMemoryWithUnfinishedRequests() throws Exception {
+        TallyProcess gateway = startWithPasswords();
+        for (int bytes : List.of(16 * Limits.MIB, Limits.MIB, 64 * Limits.KIB)) {
+            for (int n = 0; n < 50; n++) {
+                try {
+                    logInAsMallory().sendUnfinished(bytes);
+                } catch (IOException closed) {
+                    // That is the defence.
+                }
+            }
+        }
+
+        requireServed(rig.loginAs(ana, port));
+        assertThat(gateway.errorOutput())
+                .doesNotContain("OutOfMemoryError")
+                .contains(mallory + " holds its whole share");
+    }
+
+    @Test
+    void oneUserCannotTakeTheMemoryWithWhatIsReadAheadForIt() throws Exception {
+        String topic = rig.topic(1);
+        try (var producer = rig.producer()) {
+            IntStream.range(0, 300).forEach(_ -> producer.send(new ProducerRecord<>(topic, "x".repeat(100_000))));
+        }
+        TallyProcess gateway = startWithPasswords();
+        var fetch = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(5_000)
+                .setTopics(List.of(new FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1)))));
+        for (int n = 0; n < 45; n++) {
+            try {
+                Wire wire = logInAsMallory();
+                wire.send(Wire.encode(fetch, (short) 12));
+                wire.receive();
+            } catch (IOException closed) {
+                // That is the defence.
+            }
+        }
+
+        requireServed(rig.loginAs(ana, port));
+        try (var consumer = rig.consumer(rig.loginAs(ana, port, "auto.offset.reset=earliest"))) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            assertThat(Rig.poll(consumer, 300)).hasSize(300);
+        }
+        assertThat(gateway.errorOutput()).doesNotContain("OutOfMemoryError");
+    }
+
+    @Test
+    void oneUserCannotTakeTheMemoryWithConsumersThatOutliveTheirConnections() throws Exception {
+        TallyProcess gateway = startWithPasswords();
+        Wire wire = logInAsMallory();
+        try {
+            for (int round = 0; round < 10; round++) {
+                for (int n = 0; n < 100; n++) {
+                    var join = new JoinGroupRequestData()
+                            .setGroupId(rig.name("group"))
+                            .setProtocolType("consumer")
+                            .setSessionTimeoutMs(600_000)
+                            .setRebalanceTimeoutMs(600_000);
+                    join.protocols()
+                            .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[600_000]));
+                    wire.send(Wire.encode(join, (short) 9));
+                    if (n >= 20) {
+                        wire.receive();
+                    }
+                }
+                for (int n = 0; n < 20; n++) {
+                    wire.receive();
+                }
+            }
+        } catch (IOException closed) {
+            // That is the defence.
+        }
+
+        requireServed(rig.loginAs(ana, port));
+        assertThat(gateway.errorOutput())
+                .doesNotContain("OutOfMemoryError")
+                .contains(mallory + " holds its whole share");
+    }
+}

@@ -1,0 +1,171 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.model.Message;
+
+/** Producers that live longer than any publisher ID, and more of them than a partition has room for. */
+@SuppressWarnings("NullAway.Init")
+class IdempotentProducersTest {
+    @TempDir
+    static Path folder;
+
+    private static Rig rig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        rig = new Rig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    private final Path app = rig.newProfile(0, rig.name("app"));
+    private final int port = Rig.freePort();
+    private final String bootstrap = "bootstrap.servers=127.0.0.1:" + port;
+
+    /** Its publisher IDs live for four seconds. */
+    private TallyProcess startForgetfulGateway() {
+        return rig.startGateway(port, app, "--producer-idle 2").awaitOutput("ready:");
+    }
+
+    private static void awaitLogged(String topic, int count) {
+        Rig.until(topic + " had " + count + " messages", () -> rig.log(topic).size() >= count);
+    }
+
+    @Test
+    void everyClientCarriesOnAfterItsPublisherIdHasExpiredAndAfterItIsForgotten() throws Exception {
+        String topic = rig.topic(1);
+        var expected = new ArrayList<String>();
+        TallyProcess gateway = startForgetfulGateway();
+        try (var java = rig.producer(bootstrap);
+                var kcat = rig.kcat("-P -X enable.idempotence=true -b 127.0.0.1:" + port + " -t " + topic);
+                var kafkajs = rig.kafkajs("idempotent.js", "127.0.0.1:" + port, topic)) {
+            for (String stage : List.of("new", "expired", "expired and restarted", "forgotten and restarted")) {
+                if (!stage.equals("new")) {
+                    // A producer is forgotten when the partition may have forgotten its ID.
+                    Thread.sleep(stage.startsWith("forgotten") ? 66_000 : 5_000);
+                }
+                if (stage.endsWith("restarted")) {
+                    gateway.close();
+                    gateway = startForgetfulGateway();
+                }
+                try (var passerBy = rig.producer(bootstrap)) {
+                    passerBy.send(new ProducerRecord<>(topic, "another " + stage))
+                            .get();
+                }
+                java.send(new ProducerRecord<>(topic, "java " + stage)).get();
+                // kcat waits for a whole block of its input.
+                kcat.type("kcat " + stage + "\n".repeat(4096));
+                kafkajs.type("kafkajs " + stage + "\n");
+                List.of("another ", "java ", "kcat ", "kafkajs ").forEach(client -> expected.add(client + stage));
+                awaitLogged(topic, expected.size());
+            }
+            kcat.finish().succeeded();
+            kafkajs.finish().succeeded();
+        } finally {
+            gateway.close();
+        }
+        assertThat(rig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void busyProducersAreExactlyOnceWhileTheirIdsExpireAndTheGatewayIsKilled() throws Exception {
+        String topic = rig.topic(1);
+        // More than the gateway has IDs for, so they also take them from each other.
+        List<KafkaProducer<String, String>> producers =
+                IntStream.range(0, 12).mapToObj(_ -> rig.producer(bootstrap)).toList();
+        var sent = new ArrayList<Future<RecordMetadata>>();
+        try {
+            for (int life = 0; life < 3; life++) {
+                try (var _ = rig.startGateway(port, app, "--producer-idle 8").awaitOutput("ready:")) {
+                    for (int round = 0; round < 500; round++) {
+                        producers.forEach(producer ->
+                                sent.add(producer.send(new ProducerRecord<>(topic, "message " + sent.size()))));
+                        Thread.sleep(20);
+                    }
+                    if (life == 2) {
+                        producers.forEach(KafkaProducer::flush);
+                    }
+                }
+            }
+        } finally {
+            producers.forEach(producer -> producer.close(Duration.ZERO));
+        }
+
+        List<Message> log = rig.log(topic);
+        assertThat(log).hasSize(sent.size());
+        for (int n = 0; n < sent.size(); n++) {
+            int offset = (int) sent.get(n).get().offset();
+            assertThat(log.get(offset).text()).isEqualTo("message " + n);
+            assertThat(offset)
+                    .isGreaterThan(
+                            n < producers.size()
+                                    ? -1
+                                    : (int) sent.get(n - producers.size()).get().offset());
+        }
+    }
+
+    @Test
+    void anyNumberOfShortLivedProducersTakeAFewIdsAndAreAllRecognisedAfterARestart() throws Exception {
+        String topic = rig.topic(1);
+        int count = 1_200;
+        List<String> offsets;
+        try (var _ = rig.startGateway(port, app).awaitOutput("ready:")) {
+            offsets = sendOneBatchEach(topic, count);
+        }
+        assertThat(offsets)
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, count).mapToObj(Integer::toString).toList());
+
+        try (var _ = rig.startGateway(port, app).awaitOutput("ready:");
+                var producer = rig.producer(bootstrap)) {
+            assertThat(producer.send(new ProducerRecord<>(topic, "new")).get().offset())
+                    .isEqualTo(count);
+            assertThat(sendOneBatchEach(topic, count)).isEqualTo(offsets);
+        }
+        List<Message> log = rig.log(topic);
+        assertThat(log).hasSize(count + 1);
+        assertThat(log.stream().map(Message::publisher).distinct())
+                .hasSizeLessThan(10)
+                .noneMatch(id -> id.isNamed());
+    }
+
+    /** By hand, because a real producer takes too long to start. */
+    private List<String> sendOneBatchEach(String topic, int producers) throws InterruptedException, ExecutionException {
+        try (var threads = Executors.newFixedThreadPool(16)) {
+            List<Future<String>> answers = IntStream.range(0, producers)
+                    .mapToObj(producer -> threads.submit(() -> {
+                        try (var wire = new Wire(port)) {
+                            return wire.produce(topic, Wire.records(Compression.NONE, producer, 0, 0, "the same"));
+                        }
+                    }))
+                    .toList();
+            var offsets = new ArrayList<String>();
+            for (Future<String> answer : answers) {
+                offsets.add(answer.get());
+            }
+            return offsets;
+        }
+    }
+}

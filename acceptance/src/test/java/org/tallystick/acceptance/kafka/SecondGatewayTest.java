@@ -1,0 +1,171 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.Message;
+
+/** One gateway at a time serves an app: a second is refused while the first answers, and takes over when it does not. */
+@SuppressWarnings("NullAway.Init")
+class SecondGatewayTest {
+    @TempDir
+    static Path folder;
+
+    private static Rig rig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        rig = new Rig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    private final Path app = rig.newProfile(0, rig.name("app"));
+    private final int firstPort = Rig.freePort();
+
+    private static String at(int... ports) {
+        return "bootstrap.servers="
+                + String.join(
+                        ",",
+                        IntStream.of(ports)
+                                .mapToObj(port -> "127.0.0.1:" + port)
+                                .toList());
+    }
+
+    @Test
+    void aSecondGatewayIsRefusedAndAGroupThatNamesBothStaysWhole() throws Exception {
+        String topic = rig.topic(2);
+        try (var _ = rig.startGateway(firstPort, app).awaitOutput("ready:");
+                var producer = rig.producer(at(firstPort))) {
+            int secondPort = Rig.freePort();
+            var sent = new ArrayList<Future<RecordMetadata>>();
+            try (var second = rig.startGateway(secondPort, app)) {
+                Rig.until("the second gateway had decided", () -> {
+                    sent.add(producer.send(
+                            new ProducerRecord<>(topic, sent.size() % 2, null, "message " + sent.size())));
+                    producer.flush();
+                    return second.hasSaid("bootstrap.servers") || second.hasSaid("already serves");
+                });
+                assertThat(second.hasSaid("bootstrap.servers")).isFalse();
+                second.awaitExit().failedSaying("Another gateway already serves", ":" + firstPort);
+            }
+
+            var seen = new ArrayList<String>();
+            String[] settings = {at(secondPort, firstPort), "group.id=billing", "auto.offset.reset=earliest"};
+            try (var one = rig.consumer(settings);
+                    var other = rig.consumer(settings)) {
+                List.of(one, other).forEach(each -> each.subscribe(List.of(topic)));
+                Rig.until("they shared the partitions and had read all", () -> {
+                    List.of(one, other)
+                            .forEach(each ->
+                                    each.poll(Duration.ofMillis(50)).forEach(record -> seen.add(record.value())));
+                    return one.assignment().size() == 1 && other.assignment().size() == 1 && seen.size() >= sent.size();
+                });
+            }
+            assertThat(seen).containsExactlyInAnyOrderElementsOf(Rig.messages(0, sent.size()));
+        }
+    }
+
+    @Test
+    void aProducerFailsOverToAGatewayAtAnotherAddressWithNothingFailedOrDoubled() throws Exception {
+        String topic = rig.topic(2);
+        var sent = new ArrayList<Future<RecordMetadata>>();
+        try (var first = rig.startGateway(firstPort, app).awaitOutput("ready:")) {
+            int secondPort = Rig.freePort();
+            try (var producer = rig.producer(at(firstPort, secondPort))) {
+                for (int n = 0; n < 20_000; n++) {
+                    sent.add(producer.send(new ProducerRecord<>(topic, n % 2, null, "message " + n)));
+                }
+                sent.get(2_000).get();
+                first.signal("KILL");
+                try (var _ = rig.startGateway(secondPort, app).awaitOutput("ready:")) {
+                    producer.flush();
+                }
+            }
+        }
+
+        for (int n = 0; n < sent.size(); n++) {
+            assertThat(sent.get(n).get().offset()).isEqualTo(n / 2);
+        }
+        assertThat(rig.log(topic)).hasSize(sent.size());
+    }
+
+    @Test
+    void aGatewayThatWasFrozenAndReplacedStopsAndCommitsNothing() throws Exception {
+        var partition = new TopicPartition(rig.topic(1), 0);
+        rig.produce(partition.topic(), 0, 10);
+        try (var first = rig.startGateway(firstPort, app).awaitOutput("ready:");
+                var stale = rig.consumer(at(firstPort), "group.id=billing", "enable.auto.commit=false")) {
+            stale.assign(List.of(partition));
+            stale.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+            first.signal("STOP");
+            stale.commitAsync(Map.of(partition, new OffsetAndMetadata(2)), null);
+
+            int secondPort = Rig.freePort();
+            try (var _ = rig.startGateway(secondPort, app).awaitOutput("ready:");
+                    var current = rig.consumer(at(secondPort), "group.id=billing", "enable.auto.commit=false")) {
+                current.subscribe(List.of(partition.topic()));
+                assertThat(Rig.poll(current, 9).getFirst().offset()).isEqualTo(1);
+                first.signal("CONT");
+
+                assertThatThrownBy(() ->
+                                stale.commitSync(Map.of(partition, new OffsetAndMetadata(3)), Duration.ofSeconds(5)))
+                        .isInstanceOf(KafkaException.class);
+                first.awaitExit().failedSaying("has taken over", ":" + secondPort);
+                assertThat(current.committed(current.assignment())).containsEntry(partition, new OffsetAndMetadata(1));
+                current.commitSync();
+            } finally {
+                stale.close(CloseOptions.timeout(Duration.ZERO));
+            }
+        }
+    }
+
+    @Test
+    void withPasswordsOnlyTheUsersOfAnAppThatIsServedElsewhereAreTurnedAway() throws Exception {
+        String topic = rig.topic(1);
+        rig.addUser("ana");
+        rig.addUser("ben");
+        try (var first =
+                rig.startGateway(firstPort, folder.resolve("ana.profile")).awaitOutput("ready:")) {
+            int port = Rig.freePort();
+            try (var _ = rig.startGatewayWithPasswords(port)) {
+                assertThatThrownBy(() -> sendAs("ana", port, topic))
+                        .hasRootCauseInstanceOf(SaslAuthenticationException.class)
+                        .hasMessageContaining("Another gateway already serves");
+                sendAs("ben", port, topic);
+                first.stop();
+                sendAs("ana", port, topic);
+            }
+        }
+        assertThat(rig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
+    }
+
+    private static void sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
+        try (var producer = rig.producer(rig.loginAs(user, port))) {
+            producer.send(new ProducerRecord<>(topic, "hello")).get();
+        }
+    }
+}

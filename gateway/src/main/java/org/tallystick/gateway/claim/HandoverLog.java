@@ -1,0 +1,154 @@
+package org.tallystick.gateway.claim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * Short entries that the app's next gateway must know, each for a limited time. They are written as part of the {@link
+ * ServingClaim}, so a gateway that has been replaced can add none.
+ *
+ * <p>A write holds the newest entries, and the offsets of the earlier writes that hold the rest. So it stays small however
+ * many there are. The claim's thread does all the work.
+ */
+public final class HandoverLog {
+    /** An entry is kept until its time has passed, or this many have followed it. */
+    public static final int MAX_ENTRIES = 200_000;
+
+    private static final int ENTRIES_PER_PAGE = 200;
+    private static final int MAX_ENTRIES_PER_WRITE = 2000;
+
+    private record Entry(byte[] bytes, long keepUntilMillis) implements Encodable {
+        static Entry read(ByteReader in) {
+            return new Entry(in.bytes(Limits.KIB), in.i64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.bytes(bytes).i64(keepUntilMillis);
+        }
+    }
+
+    /** The entries of an earlier write, which later ones do not repeat. */
+    private record Page(long offset, long keepUntilMillis) implements Encodable {
+        static Page read(ByteReader in) {
+            return new Page(in.u64(), in.i64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.i64(offset).i64(keepUntilMillis);
+        }
+    }
+
+    private record Contents(List<Page> pages, List<Entry> newest) {
+        static Contents of(byte[] bytes) {
+            return bytes.length == 0
+                    ? new Contents(List.of(), List.of())
+                    : ByteReader.decode(
+                            bytes,
+                            in -> new Contents(
+                                    in.list(MAX_ENTRIES, Page::read), in.list(MAX_ENTRIES_PER_WRITE, Entry::read)));
+        }
+    }
+
+    private record Unwritten(Entry entry, CompletableFuture<Void> written) {}
+
+    private final LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites;
+    private final Runnable onAppended;
+    private final List<Page> pages = new ArrayList<>();
+    private final List<Entry> newest = new ArrayList<>();
+    private final Deque<Unwritten> unwritten = new ArrayDeque<>();
+    private final List<CompletableFuture<Void>> beingWritten = new ArrayList<>();
+    private final List<byte[]> inherited = new ArrayList<>();
+
+    HandoverLog(LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites, Runnable onAppended) {
+        this.earlierWrites = earlierWrites;
+        this.onAppended = onAppended;
+    }
+
+    /** Completes, on the claim's thread, once the entry is certified. It fails only if the claim is lost. */
+    public CompletableFuture<Void> append(byte[] entry, long keepUntilMillis) {
+        var written = new CompletableFuture<Void>();
+        unwritten.add(new Unwritten(new Entry(entry, keepUntilMillis), written));
+        onAppended.run();
+        return written;
+    }
+
+    /** What earlier gateways appended, oldest first. Only the first call returns any. */
+    public List<byte[]> takeInherited() {
+        var entries = List.copyOf(inherited);
+        inherited.clear();
+        return entries;
+    }
+
+    boolean hasUnwritten() {
+        return !unwritten.isEmpty();
+    }
+
+    byte[] encode() {
+        long now = System.currentTimeMillis();
+        pages.removeIf(page -> page.keepUntilMillis < now);
+        pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
+                .clear();
+        newest.removeIf(entry -> entry.keepUntilMillis < now);
+        while (hasUnwritten() && newest.size() < MAX_ENTRIES_PER_WRITE) {
+            Unwritten next = unwritten.remove();
+            newest.add(next.entry);
+            beingWritten.add(next.written);
+        }
+        return new ByteWriter().list(pages).list(newest).toArray();
+    }
+
+    /** What {@link #encode} returned last is certified at this offset. */
+    void onWritten(long offset) {
+        if (newest.size() >= ENTRIES_PER_PAGE) {
+            pages.add(new Page(
+                    offset,
+                    newest.stream().mapToLong(Entry::keepUntilMillis).max().orElseThrow()));
+            newest.clear();
+        }
+        var done = List.copyOf(beingWritten);
+        beingWritten.clear();
+        done.forEach(written -> written.complete(null));
+    }
+
+    void fail(Throwable error) {
+        var waiting = new ArrayList<>(beingWritten);
+        unwritten.forEach(entry -> waiting.add(entry.written));
+        waiting.forEach(written -> written.completeExceptionally(error));
+    }
+
+    /** Goes on from what the last holder wrote. The pages are read one by one, which no member takes for a flood. */
+    CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
+        Contents last = Contents.of(bytes);
+        var entries = new ArrayList<Entry>();
+        CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
+        for (Page page : last.pages) {
+            if (page.keepUntilMillis >= System.currentTimeMillis()) {
+                read = read.thenCompose(_ -> earlierWrites.apply(page.offset))
+                        .thenAccept(value -> value.ifPresent(earlier -> entries.addAll(Contents.of(earlier).newest)));
+            }
+        }
+        return read.thenRunAsync(
+                () -> {
+                    pages.clear();
+                    pages.addAll(last.pages);
+                    newest.clear();
+                    newest.addAll(last.newest);
+                    entries.addAll(last.newest);
+                    inherited.clear();
+                    entries.forEach(entry -> inherited.add(entry.bytes));
+                },
+                thread);
+    }
+}

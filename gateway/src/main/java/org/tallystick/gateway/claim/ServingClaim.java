@@ -1,0 +1,273 @@
+package org.tallystick.gateway.claim;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Register;
+import org.tallystick.client.Register.Version;
+import org.tallystick.client.model.Failure;
+import org.tallystick.gateway.wire.App;
+import org.tallystick.gateway.wire.Failures;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.ServedElsewhere;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * Makes this gateway the only one that serves an app's groups and idempotent producers.
+ *
+ * <p>A register names the holder, and every write to it is a compare-and-set. A newcomer asks by writing the same value again.
+ * The holder looks every second, and answers with a write of its own, which refuses the newcomer. If it does not answer within
+ * {@link #ANSWER_WAIT}, the newcomer takes over. The holder serves only for {@link #VALIDITY} after it last saw no question,
+ * which is shorter, so a gateway that wakes from a freeze looks before it serves.
+ *
+ * <p>Its thread does all the work.
+ */
+public final class ServingClaim {
+    private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration VALIDITY = Duration.ofSeconds(4);
+    private static final Duration ANSWER_WAIT = Duration.ofSeconds(5);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
+    private static final int MAX_TRIES = 5;
+
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /**
+     * The register's value.
+     *
+     * @param process drawn at random when the holder started
+     * @param socket the holder's host and port. Whoever listens there now knows that the holder is dead, and need not ask
+     */
+    private record Holder(long process, String socket, byte[] handover) {
+        /** Stands in for a value that has expired, because its holder had nothing to write for a month. */
+        static final Holder UNKNOWN = new Holder(0, "an unknown address", new byte[0]);
+
+        static Holder of(Version version) {
+            byte[] value = version.value();
+            return value == null ? UNKNOWN : decode(value);
+        }
+
+        static Holder decode(byte[] value) {
+            return ByteReader.decode(value, in -> {
+                in.skip(Long.BYTES);
+                return new Holder(in.i64(), in.string(Limits.KIB), in.bytes(Limits.MIB));
+            });
+        }
+
+        /** The random mark keeps another process's write of the same value from passing for this one. */
+        byte[] encode() {
+            return new ByteWriter()
+                    .i64(RANDOM.nextLong())
+                    .i64(process)
+                    .string(socket)
+                    .bytes(handover)
+                    .toArray();
+        }
+    }
+
+    private final String app;
+    private final Register register;
+    private final ScheduledExecutorService thread;
+    private final String socket;
+    private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
+    private final HandoverLog handover;
+    private final CompletableFuture<ServedElsewhere> lost = new CompletableFuture<>();
+    private volatile long validUntilNanos = System.nanoTime();
+    private CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
+
+    /** Its last write. Null until it holds the claim. */
+    private @Nullable Version own;
+
+    private boolean mustReread;
+    private boolean isWorking;
+    private @Nullable Future<?> timer;
+
+    /** It does nothing until {@link #confirmed} is first called. */
+    public ServingClaim(App app, ScheduledExecutorService thread, String socket) {
+        this.app = app.name();
+        this.register = app.client().register("gateway");
+        this.thread = thread;
+        this.socket = socket;
+        this.handover = new HandoverLog(
+                offset ->
+                        register.valueAt(offset).thenApply(found -> found.map(value -> Holder.decode(value).handover)),
+                () -> thread.execute(this::work));
+    }
+
+    /** Only this claim's thread may use it, and only once the claim has been confirmed. */
+    public HandoverLog handover() {
+        return handover;
+    }
+
+    /** Completes if it is refused or replaced. That is final. */
+    public CompletableFuture<ServedElsewhere> lost() {
+        return lost;
+    }
+
+    /** Completes once no other gateway can be serving the app, which is usually at once. Any thread may call it. */
+    public CompletableFuture<Void> confirmed() {
+        return isValid()
+                ? DONE
+                : DONE.thenComposeAsync(
+                        _ -> {
+                            CompletableFuture<Void> confirmation = isValid() ? DONE : nextConfirmation;
+                            work();
+                            return confirmation;
+                        },
+                        thread);
+    }
+
+    private boolean isValid() {
+        return validUntilNanos - System.nanoTime() > 0;
+    }
+
+    private void work() {
+        if (isWorking || lost.isDone()) {
+            return;
+        }
+        isWorking = true;
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        Version held = own;
+        Futures.attempt(() -> held == null ? acquire(MAX_TRIES) : keep(held))
+                .whenCompleteAsync((_, error) -> onWorked(error), thread);
+    }
+
+    private void onWorked(@Nullable Throwable error) {
+        isWorking = false;
+        CompletableFuture<Void> waiting = nextConfirmation;
+        if (error == null) {
+            timer = thread.schedule(
+                    this::work,
+                    isValid() && !handover.hasUnwritten() ? LOOK_INTERVAL.toMillis() : 0,
+                    TimeUnit.MILLISECONDS);
+            if (isValid()) {
+                nextConfirmation = new CompletableFuture<>();
+                waiting.complete(null);
+            }
+            return;
+        }
+        register.close();
+        mustReread = true;
+        if (Failures.causeOf(error) instanceof ServedElsewhere end) {
+            validUntilNanos = System.nanoTime();
+            lost.complete(end);
+            handover.fail(end);
+        } else {
+            nextConfirmation = new CompletableFuture<>();
+            timer = own == null ? null : thread.schedule(this::work, RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        waiting.completeExceptionally(error);
+    }
+
+    private CompletableFuture<Void> acquire(int triesLeft) {
+        return register.latest()
+                .thenComposeAsync(
+                        found -> {
+                            Holder holder = Holder.of(found);
+                            if (triesLeft == 0) {
+                                throw refusedBy(holder);
+                            }
+                            return found.writes() == 0 || holder.socket.equals(socket)
+                                    ? takeOver(found)
+                                    : register.replace(found, holder.encode())
+                                            .thenCompose(question -> awaitAnswer(question, System.nanoTime()));
+                        },
+                        thread)
+                .exceptionallyCompose(error -> {
+                    if (!Failures.is(Failure.SEQUENCE_CONFLICT, error) && !Failures.is(Failure.FENCED, error)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    register.close();
+                    return afterPause(() -> acquire(triesLeft - 1));
+                });
+    }
+
+    private CompletableFuture<Void> awaitAnswer(Version question, long sinceNanos) {
+        return afterPause(register::countWrites).thenCompose(writes -> {
+            if (writes > question.writes()) {
+                throw refusedBy(Holder.of(question));
+            }
+            return System.nanoTime() - sinceNanos < ANSWER_WAIT.toNanos()
+                    ? awaitAnswer(question, sinceNanos)
+                    : takeOver(question);
+        });
+    }
+
+    private <T> CompletableFuture<T> afterPause(Supplier<CompletableFuture<T>> step) {
+        return DONE.thenComposeAsync(
+                _ -> step.get(),
+                CompletableFuture.delayedExecutor(RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS, thread));
+    }
+
+    private CompletableFuture<Void> takeOver(Version last) {
+        return handover.restore(Holder.of(last).handover, thread).thenComposeAsync(_ -> write(last), thread);
+    }
+
+    private CompletableFuture<Void> keep(Version held) {
+        if (mustReread) {
+            // Whoever wrote has a later session, so this process needs a new one.
+            register.close();
+            return register.latest()
+                    .thenComposeAsync(
+                            found -> {
+                                Version last = found.writes() > held.writes() ? found : held;
+                                Holder holder = Holder.of(last);
+                                if (holder.process != process && holder.process != Holder.UNKNOWN.process) {
+                                    throw replacedBy(holder);
+                                }
+                                return write(last);
+                            },
+                            thread);
+        }
+        if (handover.hasUnwritten()) {
+            return write(held);
+        }
+        long startNanos = System.nanoTime();
+        return register.countWrites()
+                .thenComposeAsync(
+                        writes -> {
+                            mustReread = writes > held.writes();
+                            if (mustReread) {
+                                return keep(held);
+                            }
+                            validUntilNanos = startNanos + VALIDITY.toNanos();
+                            return DONE;
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<Void> write(Version last) {
+        long startNanos = System.nanoTime();
+        return register.replace(last, new Holder(process, socket, handover.encode()).encode())
+                .thenAcceptAsync(
+                        written -> {
+                            own = written;
+                            mustReread = false;
+                            validUntilNanos = startNanos + VALIDITY.toNanos();
+                            handover.onWritten(written.offset());
+                        },
+                        thread);
+    }
+
+    private ServedElsewhere refusedBy(Holder holder) {
+        return new ServedElsewhere("Another gateway already serves " + app + ", at " + holder.socket
+                + ". Two would each run its groups, and every message would be processed twice. Use that gateway,"
+                + " stop it first, or give this one another app's credential.");
+    }
+
+    private ServedElsewhere replacedBy(Holder holder) {
+        return new ServedElsewhere("The gateway at " + holder.socket + " has taken over " + app
+                + ", because this one did not answer in time. Nothing is lost. Point the clients at that gateway.");
+    }
+}

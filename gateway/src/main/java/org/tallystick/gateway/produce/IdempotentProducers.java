@@ -1,0 +1,122 @@
+package org.tallystick.gateway.produce;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.HandoverLog;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Names;
+
+/** One app's idempotent producers, and their {@link Run}s in the handover log. Any thread may call it, and the claim's does the work. */
+final class IdempotentProducers implements ProducerState.Runs {
+    /** At about 1 KiB each, a sixteenth of the heap. Beyond it, those that have been idle the longest are forgotten early. */
+    private static final long MAX_STATES =
+            Math.min(HandoverLog.MAX_ENTRIES / 2, Runtime.getRuntime().maxMemory() / 16 / Limits.KIB);
+
+    private record Key(long producerId, TopicPartition partition) {}
+
+    private record Place(SharedIds.Id id, TopicPartition partition) {}
+
+    private final ServingClaim claim;
+    private final Executor thread;
+    private final Duration idle;
+    private final SharedIds ids;
+
+    /** The one that was used the longest ago comes first. */
+    private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
+
+    private CompletableFuture<Void> inherited = CompletableFuture.failedFuture(new IllegalStateException());
+    private long runCount;
+
+    IdempotentProducers(TallyClient client, ServingClaim claim, Executor thread, Duration idle) {
+        this.claim = claim;
+        this.thread = thread;
+        this.idle = idle;
+        this.ids = new SharedIds(client, thread, idle);
+    }
+
+    /** @param allowed fails if the batch must not be sent */
+    CompletableFuture<List<Receipt>> publish(
+            TopicPartition partition, IncomingBatch batch, CompletableFuture<?> allowed) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
+                            if (inherited.isCompletedExceptionally()) {
+                                inherited = claim.confirmed().thenRunAsync(this::inherit, thread);
+                            }
+                            forgetIdle();
+                            return stateOf(new Key(batch.producerId(), partition))
+                                    .publish(batch, CompletableFuture.allOf(inherited, allowed));
+                        },
+                        thread)
+                .thenCompose(receipts -> receipts);
+    }
+
+    private ProducerState stateOf(Key key) {
+        return states.computeIfAbsent(key, _ -> new ProducerState(key.producerId, key.partition, ids, this, thread));
+    }
+
+    private void forgetIdle() {
+        long idleSinceMillis = System.currentTimeMillis() - idle.toMillis();
+        for (Iterator<ProducerState> oldestFirst = states.values().iterator(); oldestFirst.hasNext(); ) {
+            ProducerState state = oldestFirst.next();
+            if (states.size() <= MAX_STATES && !state.isForgotten(idleSinceMillis)) {
+                return;
+            }
+            if (!state.isBusy()) {
+                oldestFirst.remove();
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> store(ProducerState producer, Run run) {
+        runCount++;
+        var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
+        out.string(producer.partition.topic()).u32(producer.partition.partition());
+        out.i64(run.id.instance())
+                .i64(run.id.expiresAtMillis())
+                .i64(run.firstPosition)
+                .i64(run.firstSequence);
+        return claim.handover().append(out.toArray(), run.id.forgottenAtMillis());
+    }
+
+    private void inherit() {
+        var holders = new HashMap<Place, Run>();
+        for (byte[] entry : claim.handover().takeInherited()) {
+            var in = new ByteReader(entry);
+            long producerId = in.i64();
+            short epoch = (short) in.u16();
+            var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
+            var run = new Run(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
+            stateOf(new Key(producerId, partition)).inherit(epoch, run);
+            // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
+            // begins.
+            Run earlier = holders.put(new Place(run.id, partition), run);
+            if (earlier != null) {
+                earlier.endAt(earlier.firstPosition + run.firstSequence - earlier.firstSequence);
+            }
+        }
+    }
+
+    @Override
+    public long count() {
+        return runCount;
+    }
+
+    @Override
+    public boolean isFarBack(long runNumber) {
+        return runCount - runNumber > HandoverLog.MAX_ENTRIES / 2;
+    }
+}

@@ -1,0 +1,252 @@
+package org.tallystick.gateway.produce;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.Failures;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.InOrder;
+
+/** One idempotent producer in one partition. Its thread does all. */
+final class ProducerState {
+    /** A producer has up to five batches in flight, each of which may have a run of its own. */
+    private static final int RUNS_KEPT = 6;
+
+    /** Kafka's numbers have 31 bits, and a successor finds a batch's position from the start of its run. */
+    private static final long MAX_RUN_RECORDS = 1 << 29;
+
+    /** What the states of one app share. */
+    interface Runs {
+        /** Completes once it is certified. */
+        CompletableFuture<Void> store(ProducerState producer, Run run);
+
+        /** Whether it is so far back in the handover log that it may soon be dropped. */
+        boolean isFarBack(long runNumber);
+
+        long count();
+    }
+
+    final long producerId;
+    final TopicPartition partition;
+
+    private final SharedIds ids;
+    private final Runs stored;
+    private final Executor thread;
+    private final InOrder order;
+    private final List<Run> runs = new ArrayList<>(1);
+    private long lastRunNumber;
+    private short epoch = -1;
+
+    /** The first position that has not been sent, or has failed. No run begins beyond it, so no batch overtakes another. */
+    private long nextPosition;
+
+    private short latestEpochSeen = -1;
+    private int firstSequenceSeen;
+    private boolean mustAskTheLog;
+    private int unanswered;
+    private long usedAtMillis;
+    private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
+
+    ProducerState(long producerId, TopicPartition partition, SharedIds ids, Runs stored, Executor thread) {
+        this.producerId = producerId;
+        this.partition = partition;
+        this.ids = ids;
+        this.stored = stored;
+        this.thread = thread;
+        this.order = new InOrder(thread);
+    }
+
+    short epoch() {
+        return epoch;
+    }
+
+    boolean isBusy() {
+        return unanswered > 0;
+    }
+
+    /** Whether nothing that it could send again would be recognised. */
+    boolean isForgotten(long idleSinceMillis) {
+        return !isBusy() && usedAtMillis < idleSinceMillis && runs.stream().allMatch(ProducerState::isForgotten);
+    }
+
+    private static boolean isForgotten(Run run) {
+        return System.currentTimeMillis() > run.id.forgottenAtMillis();
+    }
+
+    /** Takes a run of an earlier gateway. They come oldest first. */
+    void inherit(short itsEpoch, Run run) {
+        if (itsEpoch != epoch) {
+            runs.clear();
+        }
+        epoch = itsEpoch;
+        nextPosition = -1;
+        mustAskTheLog = true;
+        add(run);
+    }
+
+    private void add(Run run) {
+        runs.forEach(earlier -> earlier.endAt(run.firstPosition));
+        runs.add(run);
+        if (runs.size() > RUNS_KEPT) {
+            runs.removeFirst();
+        }
+    }
+
+    /**
+     * A producer that is unknown may start at any number, as with Kafka: it has been idle for so long that nothing of it is
+     * under way. That number is noted before anything can fail, or the batch after a failed one would pass for the first.
+     *
+     * @param ready fails if the batch must not be sent
+     */
+    CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<?> ready) {
+        if (batch.epoch() > latestEpochSeen) {
+            latestEpochSeen = batch.epoch();
+            firstSequenceSeen = batch.firstSequence();
+        }
+        unanswered++;
+        return order.then(() -> Futures.on(thread, ready).thenCompose(_ -> send(batch)))
+                .thenCompose(receipts -> receipts)
+                .whenComplete((_, _) -> {
+                    unanswered--;
+                    usedAtMillis = System.currentTimeMillis();
+                });
+    }
+
+    /** Completes when the next batch may follow, with the future of this one's receipts. */
+    private CompletableFuture<CompletableFuture<List<Receipt>>> send(IncomingBatch batch) {
+        if (batch.epoch() < Math.max(epoch, latestEpochSeen)) {
+            throw new InvalidProducerEpochException("The producer has gone on to a later epoch.");
+        }
+        if (batch.epoch() > epoch) {
+            return settled.thenCompose(_ -> {
+                runs.forEach(Run::end);
+                runs.clear();
+                epoch = batch.epoch();
+                nextPosition = firstSequenceSeen;
+                return send(batch);
+            });
+        }
+        if (nextPosition < 0) {
+            nextPosition = nearest(runs.getLast().firstPosition, firstSequenceSeen);
+        }
+        runs.removeIf(ProducerState::isForgotten);
+        return sendFrom(nearest(nextPosition, batch.firstSequence()), batch, 0);
+    }
+
+    private static long nearest(long position, int sequence) {
+        return position + ((int) (sequence - position) << 1 >> 1);
+    }
+
+    /** A batch lies in one run, unless its ID expired when only a part of it was logged. */
+    private CompletableFuture<CompletableFuture<List<Receipt>>> sendFrom(
+            long position, IncomingBatch batch, int index) {
+        Run run = runAt(position);
+        if (run == null) {
+            return settled.isDone()
+                    ? beginRun(position, batch, index)
+                    : settled.thenCompose(_ -> sendFrom(position, batch, index));
+        }
+        CompletableFuture<?> obstacle = obstacleIn(run, position);
+        if (obstacle != null) {
+            return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
+        }
+        if (run.isCertain() && position > run.sentUpTo()) {
+            throw outOfOrder();
+        }
+        int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
+        CompletableFuture<List<Receipt>> receipts = sendUnder(run, position, batch, index, end);
+        if (end == batch.contents().size()) {
+            return CompletableFuture.completedFuture(receipts);
+        }
+        return receipts.thenCompose(head -> sendFrom(position + end - index, batch, end)
+                .thenApply(rest -> rest.thenApply(
+                        tail -> Stream.concat(head.stream(), tail.stream()).toList())));
+    }
+
+    private @Nullable Run runAt(long position) {
+        for (Run run : runs.reversed()) {
+            if (position >= run.firstPosition && position < run.endPosition()) {
+                return run;
+            }
+        }
+        return null;
+    }
+
+    /** What must happen before a batch can be sent under the run, or null. */
+    private @Nullable CompletableFuture<?> obstacleIn(Run run, long position) {
+        if (!run.isCertain() && mustAskTheLog) {
+            // Or the library would take a number that is next for one that skips others.
+            return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
+                    .thenRun(() -> mustAskTheLog = false);
+        }
+        boolean isOld = ids.isPastHalfLife(run.id)
+                || stored.isFarBack(lastRunNumber)
+                || position - run.firstPosition > MAX_RUN_RECORDS;
+        return run.isEnding() || (run.isOpen() && run.isCertain() && isOld) ? run.end() : null;
+    }
+
+    private CompletableFuture<CompletableFuture<List<Receipt>>> beginRun(
+            long position, IncomingBatch batch, int index) {
+        if (position != (runs.isEmpty() ? nextPosition : runs.getLast().endPosition())) {
+            throw outOfOrder();
+        }
+        return ids.beginRun(partition, position, runs.isEmpty(), run -> {
+            lastRunNumber = stored.count();
+            return stored.store(this, run).thenApply(_ -> {
+                add(run);
+                return sendUnder(run, position, batch, index, batch.contents().size());
+            });
+        });
+    }
+
+    private CompletableFuture<List<Receipt>> sendUnder(Run run, long position, IncomingBatch batch, int from, int to) {
+        Publisher publisher = ids.publisherOf(run.id);
+        List<CompletableFuture<Receipt>> each = publisher.sendTogether(
+                partition, run.sequenceAt(position), batch.contents().subList(from, to));
+        long end = position + each.size();
+        nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
+        CompletableFuture<List<Receipt>> receipts = Futures.forEach(each, receipt -> receipt)
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            if (error == null || Failures.is(Failure.RECEIPT_EXPIRED, error)) {
+                                nextPosition = Math.max(nextPosition, end);
+                            } else {
+                                onFailed(run, position, each, publisher);
+                            }
+                        },
+                        thread);
+        run.onSent(end, receipts);
+        settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
+        return receipts;
+    }
+
+    /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */
+    private void onFailed(Run run, long position, List<CompletableFuture<Receipt>> each, Publisher publisher) {
+        int logged = 0;
+        while (!each.get(logged).isCompletedExceptionally()) {
+            logged++;
+        }
+        Throwable error = each.get(logged).exceptionNow();
+        if (Failures.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
+            run.endAt(position + logged);
+        }
+        if (Failures.is(Failure.FENCED, error)) {
+            ids.discard(run.id, publisher);
+            mustAskTheLog = true;
+        }
+        nextPosition = Math.min(nextPosition, position);
+    }
+
+    private static OutOfOrderSequenceException outOfOrder() {
+        return new OutOfOrderSequenceException("The batch does not follow the producer's last one.");
+    }
+}

@@ -1,0 +1,156 @@
+package org.tallystick.gateway.produce;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.ledger.log.PublisherId;
+
+/**
+ * The few expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
+ * Kafka's producers come in any number. So in each partition an ID passes from one {@link Run} to the next, as soon as all of
+ * the earlier one is acknowledged. Nobody is ever refused for lack of one.
+ *
+ * <p>IDs are drawn afresh at half their life, so whatever is sent under one can be sent again for as long. Its thread does all.
+ */
+final class SharedIds {
+    /** With the IDs that are about to expire, this fits the least budget that an app has in a partition. */
+    private static final int IDS_PER_PARTITION = 8;
+
+    /** An ID under which a batch has failed is not passed on, and this bounds its replacements. */
+    private static final int MAX_IDS = 64;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    record Id(long instance, long expiresAtMillis) {
+        /** From then on the partition may have forgotten the ID, and cannot tell a batch that is sent again from a new one. */
+        long forgottenAtMillis() {
+            return expiresAtMillis + Duration.ofMinutes(1).toMillis();
+        }
+    }
+
+    /** One ID in one partition. */
+    private final class Slot {
+        final Id id;
+        final InOrder takers = new InOrder(thread);
+        int waiting;
+        long takenAt;
+
+        @Nullable
+        Run holder;
+
+        Slot(Id id) {
+            this.id = id;
+        }
+
+        boolean isUsable() {
+            return holder == null || holder.isCertain();
+        }
+
+        boolean isIdle() {
+            return waiting == 0 && (holder == null || holder.isSettled());
+        }
+    }
+
+    private final TallyClient client;
+    private final Executor thread;
+    private final long halfLifeMillis;
+    private final Map<Id, Publisher> publishers = new HashMap<>();
+    private final Map<TopicPartition, List<Slot>> slots = new HashMap<>();
+    private Id first = new Id(0, 0);
+    private long runsBegun;
+
+    SharedIds(TallyClient client, Executor thread, Duration halfLife) {
+        this.client = client;
+        this.thread = thread;
+        this.halfLifeMillis = halfLife.toMillis();
+    }
+
+    boolean isPastHalfLife(Id id) {
+        return System.currentTimeMillis() > id.expiresAtMillis - halfLifeMillis;
+    }
+
+    /**
+     * Finds numbers for a run.
+     *
+     * @param isNewcomer most new producers are short-lived, so they take over an idle ID where others get a further one
+     * @param begin stores the run and sends its first batch. Until then nobody else takes the ID
+     */
+    <T> CompletableFuture<T> beginRun(
+            TopicPartition partition, long position, boolean isNewcomer, Function<Run, CompletableFuture<T>> begin) {
+        Slot slot = choose(partition, isNewcomer);
+        slot.waiting++;
+        slot.takenAt = ++runsBegun;
+        return slot.takers
+                .then(() -> {
+                    Run last = slot.holder;
+                    return (last == null ? CompletableFuture.completedFuture(null) : last.end()).thenCompose(_ -> {
+                        if (!slot.isUsable()) {
+                            throw tryAgain();
+                        }
+                        slot.holder =
+                                new Run(slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
+                        return begin.apply(slot.holder);
+                    });
+                })
+                .whenComplete((_, _) -> slot.waiting--);
+    }
+
+    private Slot choose(TopicPartition partition, boolean isNewcomer) {
+        if (isPastHalfLife(first)) {
+            renew();
+        }
+        List<Slot> all = slots.computeIfAbsent(partition, _ -> new ArrayList<>());
+        Optional<Slot> best = all.stream()
+                .filter(Slot::isUsable)
+                .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.takenAt));
+        if (best.isPresent() && ((isNewcomer && best.get().isIdle()) || all.size() >= IDS_PER_PARTITION)) {
+            return best.get();
+        }
+        if (all.size() == MAX_IDS) {
+            throw tryAgain();
+        }
+        all.add(new Slot(new Id(first.instance + all.size(), first.expiresAtMillis)));
+        return all.getLast();
+    }
+
+    private static NotEnoughReplicasException tryAgain() {
+        return new NotEnoughReplicasException(
+                "Another producer's batch has failed ahead of this one, which was not sent.");
+    }
+
+    private void renew() {
+        long now = System.currentTimeMillis();
+        first = new Id(RANDOM.nextLong(PublisherId.INSTANCES - MAX_IDS), now + 2 * halfLifeMillis);
+        slots.clear();
+        publishers.keySet().stream()
+                .filter(id -> now > id.forgottenAtMillis())
+                .toList()
+                .forEach(id -> discard(id, publisherOf(id)));
+    }
+
+    Publisher publisherOf(Id id) {
+        return publishers.computeIfAbsent(
+                id, _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(id.instance, id.expiresAtMillis)));
+    }
+
+    /** The next batch under this ID starts a new session. */
+    void discard(Id id, Publisher publisher) {
+        publisher.abort();
+        publishers.remove(id, publisher);
+    }
+}

@@ -1,0 +1,66 @@
+package org.tallystick.gateway.wire;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.transport.Origin;
+import org.tallystick.transport.Strangers;
+
+/**
+ * Divides the gateway's connections and memory. A user may hold only as much of each as is still free, so one alone gets
+ * half, and whatever some take, there is as much left for the next as the last of them has. Sockets that have not logged in
+ * are counted apart, and can only push each other out. Thread-safe.
+ */
+final class UserShares {
+    private static final int MAX_STRANGERS = 1024;
+    private static final int MAX_CONNECTIONS = 8192;
+
+    private record User(MemoryShare memory, Set<Connection> connections) {}
+
+    /** The rest is for the copies that are made on the way, and for the client library. */
+    private final AtomicLong freeBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 3);
+
+    private final Strangers<Channel> strangers = new Strangers<>();
+    private final Map<String, User> users = new HashMap<>();
+    private int freeConnections = MAX_CONNECTIONS;
+
+    /** It always gets in. The oldest stranger from the address that has the most makes room. */
+    synchronized void addStranger(Channel channel) {
+        strangers.add(Origin.of((InetSocketAddress) channel.remoteAddress()), channel);
+        channel.closeFuture().addListener(_ -> removeStranger(channel));
+        if (strangers.all().size() > MAX_STRANGERS) {
+            strangers.evict().close();
+        }
+    }
+
+    private synchronized void removeStranger(Channel channel) {
+        strangers.remove(channel);
+    }
+
+    /** It always gets in. If the user has its share, its own connection that has been quiet the longest makes room. */
+    synchronized MemoryShare addUser(String name, Connection connection) {
+        strangers.remove(connection.channel());
+        User user = users.computeIfAbsent(name, _ -> new User(new MemoryShare(name, freeBytes), new HashSet<>()));
+        if (user.connections.size() >= freeConnections) {
+            user.connections.stream()
+                    .min(Comparator.comparingLong(Connection::heardAtNanos))
+                    .ifPresent(quietest -> {
+                        remove(user, quietest);
+                        quietest.channel().close();
+                    });
+        }
+        user.connections.add(connection);
+        freeConnections--;
+        connection.channel().closeFuture().addListener(_ -> remove(user, connection));
+        return user.memory;
+    }
+
+    private synchronized void remove(User user, Connection connection) {
+        freeConnections += user.connections.remove(connection) ? 1 : 0;
+    }
+}

@@ -1,0 +1,29 @@
+package org.tallystick.gateway.wire;
+
+/**
+ * The headers that only the gateway sets. A sender's header with their prefix is dropped, both when it is produced and when it
+ * is fetched, as native publishers do not pass through here. It is not refused, because jobs that copy records from one topic
+ * to another copy their headers too.
+ */
+public final class VerifiedHeaders {
+    private static final String PREFIX = "tallystick.";
+
+    /** {@code MEMBER/APP}. */
+    public static final String PUBLISHER = PREFIX + "publisher";
+
+    /** The certified time, as decimal milliseconds since 1970. */
+    public static final String TIME = PREFIX + "time";
+
+    /** The hash of the batch's header, in hexadecimal. */
+    public static final String CHAIN_HASH = PREFIX + "chain-hash";
+
+    /** Marks a message whose publisher did not follow the record format. Its value is then the bytes that the log holds. */
+    public static final String UNDECODABLE = PREFIX + "undecodable";
+
+    private VerifiedHeaders() {}
+
+    /** Whatever its case and leading blanks, because bridges to HTTP and other protocols ignore those. */
+    public static boolean isReserved(String name) {
+        return name.trim().regionMatches(true, 0, PREFIX, 0, PREFIX.length());
+    }
+}
