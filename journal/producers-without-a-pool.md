@@ -1,0 +1,26 @@
+# Kafka producers on publisher IDs that expire
+
+**Problem.** The gateway lent each idempotent producer one of 1,024 named publisher IDs, and took it back after 15 idle minutes. A producer that woke later got
+`UNKNOWN_PRODUCER_ID`, which the Java client retried for two minutes and then failed. After a restart all 1,024 counted as just used. And now an app may have as few as
+32 IDs in a partition. None of the options below was timed; the counts follow from the design.
+
+| Option | Why not |
+|---|---|
+| Put the expiry into Kafka's producer ID, and make one publisher ID of each. Nothing is stored. | The first plan. But the 33rd producer within an ID's life is refused, and a producer that outlives its ID must be told to start again. |
+| Tell it so by an error. | The Java client raises its epoch without asking the broker, so it never learns a new expiry. As we read their behaviour, librdkafka gives up if the batch was a retry, and kafkajs always. Whatever was in flight is logged twice. |
+| One publisher for all, with Kafka's numbers in a header of each batch, as Kafka keeps them. | A successor must read the partition back, which an app that may only publish cannot. Every receipt would carry them. |
+| One publisher for all, storing each batch's place first. | Two round trips for every batch as soon as two producers share a partition. |
+| **A few shared IDs, storing a place only when an ID changes hands.** | Chosen. With one ID it is the last option, and with one for each producer the first. |
+
+What went is the timer. The old gateway could not say where a producer's numbers ended, so it had to wait until no retry could come. Now the next run's start
+is the earlier one's end, and an ID changes hands one acknowledgement later.
+
+**A successor never ends a run that it inherits.** Its forerunner's slices may still be on their way, so it sends that producer's batches under the same ID and numbers until
+the ID expires. The library then proves for each message whether it was logged, and the rest begin a new run. That needs no fencing, and the same rule
+covers a run in which a batch has failed. The price is that each start of a gateway draws new IDs.
+
+**A producer that is not known may start at any number.** That is what lets it sleep for ever. The trap is that its first batch fails and its second passes for the first.
+So the first number is noted before anything can fail.
+
+**Where runs are kept.** A register for each producer would use a named ID for each. A single value with all runs would be written whole for each new one, and holds about
+15,000. So the value has the newest 200, and the offsets of earlier writes for the rest.
