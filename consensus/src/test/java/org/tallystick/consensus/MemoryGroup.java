@@ -12,9 +12,11 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Notary;
@@ -161,12 +163,21 @@ final class MemoryGroup {
     }
 
     List<Submission> slices(int issuer, int partition, IntStream instances, long sequence, byte[] record) {
+        return slices(issuer, partition, app -> instances.mapToObj(i -> new PublisherId(app, i)), sequence, record);
+    }
+
+    /** The first slice of an ID with this expiry. */
+    List<Submission> expiringSlice(int issuer, int partition, long expiresAtMillis) {
+        return slices(issuer, partition, app -> Stream.of(new PublisherId(app, 0, expiresAtMillis)), 0, new byte[1]);
+    }
+
+    private List<Submission> slices(
+            int issuer, int partition, Function<AppId, Stream<PublisherId>> ids, long sequence, byte[] record) {
         var issued = Credential.issue(
                 roster.exchange(), authorities.get(issuer), new AppId(issuer, "other-app", appKeys.publicKeys()));
         var records = Records.of(List.of(record));
-        List<SliceHeader> headers = instances
-                .mapToObj(i ->
-                        new SliceHeader(new PublisherId(issued.app(), i), partition, 0, sequence, 1, records.root()))
+        List<SliceHeader> headers = ids.apply(issued.app())
+                .map(id -> new SliceHeader(id, partition, 0, sequence, 1, records.root()))
                 .toList();
         List<Authorship> authorships = Authorship.sign(roster.exchange(), appKeys.signing(), headers);
         List<TagKey> tagKeys = tagKeysOf(issued.app());

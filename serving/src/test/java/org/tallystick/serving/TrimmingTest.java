@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.SequenceProof;
@@ -182,8 +181,12 @@ class TrimmingTest {
 
         SequenceProof proof = client.received(ToClient.Expired.class).getFirst().proof();
         assertThat(proof.entry()).isEqualTo(new SequenceEntry(node.customs.publisher(), 0, 2));
-        assertThat(proof.path().rootFrom(MerkleTree.leafHash(proof.entry())))
-                .isEqualTo(proof.trim().checkpoint().start().sequencesRoot());
+        assertThat(proof.rows()
+                        .areAllOf(
+                                node.customs.publisher().app().member(),
+                                proof.trim().checkpoint().start()))
+                .isTrue();
+        assertThat(proof.rows().entries()).contains(proof.entry());
         assertThat(client.received(ToClient.Latest.class))
                 .extracting(latest -> Objects.requireNonNull(latest.expired()).entry())
                 .containsExactly(proof.entry());
