@@ -15,9 +15,12 @@
 What went is the timer. The old gateway could not say where a producer's numbers ended, so it had to wait until no retry could come. Now the next run's start
 is the earlier one's end, and an ID changes hands one acknowledgement later.
 
-**A successor never ends a run that it inherits.** Its forerunner's slices may still be on their way, so it sends that producer's batches under the same ID and numbers until
-the ID expires. The library then proves for each message whether it was logged, and the rest begin a new run. That needs no fencing, and the same rule
-covers a run in which a batch has failed. The price is that each start of a gateway draws new IDs.
+**A successor cannot simply end a run that it inherits**, as its forerunner's slices may still be on their way. So it goes on under the same ID and numbers until
+one of its own slices is logged, which shuts out earlier sessions, or until the library proves that the ID has expired. The price is that each start of a gateway draws new IDs.
+
+A wrong guess: that waiting for the expiry would always do. The proof needs a checkpoint, which may come a minute later, and every busy producer would have stalled
+once after each restart. And fencing by sessions was not enough as it stood: a publisher that has had no acknowledgement yet raises its session above the log's, so a
+frozen gateway could have woken and logged a batch that had moved to another ID. A gateway's session now follows from its claim, and is never raised.
 
 **A producer that is not known may start at any number.** That is what lets it sleep for ever. The trap is that its first batch fails and its second passes for the first.
 So the first number is noted before anything can fail.

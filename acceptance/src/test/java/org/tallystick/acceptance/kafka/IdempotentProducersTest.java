@@ -44,9 +44,9 @@ class IdempotentProducersTest {
     private final int port = Rig.freePort();
     private final String bootstrap = "bootstrap.servers=127.0.0.1:" + port;
 
-    /** Its publisher IDs live for four seconds. */
+    /** Its publisher IDs live for ten seconds, and are forgotten five seconds later. */
     private TallyProcess startForgetfulGateway() {
-        return rig.startGateway(port, app, "--producer-idle 2").awaitOutput("ready:");
+        return rig.startGateway(port, app, "--producer-idle 5").awaitOutput("ready:");
     }
 
     private static void awaitLogged(String topic, int count) {
@@ -63,8 +63,7 @@ class IdempotentProducersTest {
                 var kafkajs = rig.kafkajs("idempotent.js", "127.0.0.1:" + port, topic)) {
             for (String stage : List.of("new", "expired", "expired and restarted", "forgotten and restarted")) {
                 if (!stage.equals("new")) {
-                    // A producer is forgotten when the partition may have forgotten its ID.
-                    Thread.sleep(stage.startsWith("forgotten") ? 66_000 : 5_000);
+                    Thread.sleep(stage.startsWith("forgotten") ? 16_000 : 10_000);
                 }
                 if (stage.endsWith("restarted")) {
                     gateway.close();
@@ -98,8 +97,8 @@ class IdempotentProducersTest {
         var sent = new ArrayList<Future<RecordMetadata>>();
         try {
             for (int life = 0; life < 3; life++) {
-                try (var _ = rig.startGateway(port, app, "--producer-idle 8").awaitOutput("ready:")) {
-                    for (int round = 0; round < 500; round++) {
+                try (var _ = rig.startGateway(port, app, "--producer-idle 10").awaitOutput("ready:")) {
+                    for (int round = 0; round < 600; round++) {
                         producers.forEach(producer ->
                                 sent.add(producer.send(new ProducerRecord<>(topic, "message " + sent.size()))));
                         Thread.sleep(20);

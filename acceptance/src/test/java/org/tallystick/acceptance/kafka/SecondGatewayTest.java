@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -23,6 +24,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.adversary.ActiveFault;
+import org.tallystick.adversary.Fault;
+import org.tallystick.client.Register;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Message;
 
 /** One gateway at a time serves an app: a second is refused while the first answers, and takes over when it does not. */
@@ -141,6 +146,39 @@ class SecondGatewayTest {
                 stale.close(CloseOptions.timeout(Duration.ZERO));
             }
         }
+    }
+
+    @Test
+    void aWriteThatWaitedBehindAFencedOneDoesNotTakeTheRegisterBack() {
+        try (Register replaced = rig.client.register("contested");
+                Register successor = rig.client.register("contested")) {
+            replaced.write(new byte[] {1}).join();
+            successor.takeOver().join();
+
+            List<CompletableFuture<Void>> late =
+                    List.of(replaced.write(new byte[] {2}), replaced.write(new byte[] {3}));
+
+            late.forEach(write -> assertThatThrownBy(write::join).hasCauseInstanceOf(ClientException.class));
+            assertThat(successor.read().join()).hasValue(new byte[] {1});
+        }
+    }
+
+    @Test
+    void withoutAQuorumAGatewayStartsAndServesReadersAndItClaimsTheAppOnceThereIsOne() throws Exception {
+        var partition = new TopicPartition(rig.topic(1), 0);
+        rig.produce(partition.topic(), 0, 10);
+        ActiveFault outage = rig.exchange.begin(Fault.CRASH, 4, 5, 6);
+        try (var _ = rig.startGateway(firstPort, app).awaitOutput("ready:");
+                var consumer = rig.consumer(at(firstPort), "auto.offset.reset=earliest");
+                var producer = rig.producer(at(firstPort))) {
+            consumer.assign(List.of(partition));
+            assertThat(Rig.poll(consumer, 10)).hasSize(10);
+            Future<RecordMetadata> sent = producer.send(new ProducerRecord<>(partition.topic(), "patient"));
+
+            outage.end();
+            assertThat(sent.get().offset()).isEqualTo(10);
+        }
+        rig.exchange.awaitCurrent();
     }
 
     @Test

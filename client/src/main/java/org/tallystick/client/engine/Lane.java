@@ -134,7 +134,9 @@ final class Lane extends Line.Item<Lane> {
         boolean isResend = isResend(first);
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
-            session = session > provenSession ? session : outbox.sessionAbove(provenSession);
+            session = session > provenSession || outbox.ids.givenSession != 0
+                    ? session
+                    : outbox.sessionAbove(provenSession);
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
@@ -348,7 +350,7 @@ final class Lane extends Line.Item<Lane> {
         } else {
             renumber(flight);
         }
-        if (ownsNumbers) {
+        if (ownsNumbers || (outbox.ids.givenSession != 0 && header.session() > session)) {
             fence(header.session(), header.firstSequence(), rival.proof());
         }
     }

@@ -58,8 +58,9 @@ public final class PublisherEngine {
         this.topics = topics;
         this.ids = new PublisherIds(context, options.ids());
         this.compression = options.compression();
-        this.session =
-                Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
+        this.session = ids.givenSession != 0
+                ? ids.givenSession
+                : Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
         this.outcomes = new Outcomes(context, options.deliveryTimeout(), onReleased);
         this.stickyChoice = context.random.nextInt(Integer.MAX_VALUE);
         this.stoppedBy = context.isClosed ? Context.closed() : null;

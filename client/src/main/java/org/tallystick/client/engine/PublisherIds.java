@@ -12,6 +12,9 @@ final class PublisherIds {
     /** 0 if the application has chosen the ID. */
     private final long lifeMillis;
 
+    /** 0 unless the application has chosen it. */
+    final long givenSession;
+
     private @Nullable PublisherId current;
 
     PublisherIds(Context context, PublisherOptions.Ids choice) {
@@ -19,6 +22,7 @@ final class PublisherIds {
         lifeMillis = choice instanceof PublisherOptions.RenewedIds renewed
                 ? renewed.life().toMillis()
                 : 0;
+        givenSession = choice instanceof PublisherOptions.FixedId fixed ? fixed.session() : 0;
         current = choice instanceof PublisherOptions.FixedId fixed ? fixed.of(app()) : null;
     }
 

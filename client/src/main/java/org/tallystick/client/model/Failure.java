@@ -44,8 +44,6 @@ public enum Failure {
     NO_FIXED_ID,
     /** A later process has taken over this publisher ID. The message was not published. */
     FENCED,
-    /** The publisher ID has expired without this message. Proven. */
-    ID_EXPIRED,
     /** The credential is not valid in this exchange. */
     NOT_AUTHENTIC,
     /** The only member that the client may use served data that fails verification. None of it was delivered. */

@@ -43,12 +43,16 @@ public record PublisherOptions(
         }
     }
 
-    /** One ID, which the application has chosen. A second process with the same one fences the first. */
-    public record FixedId(long instance, long expiresAtMillis) implements Ids {
+    /**
+     * One ID, which the application has chosen. A second process with the same one fences the first.
+     *
+     * @param session 0 to take one from the clock, and to raise it above any that the log shows
+     */
+    public record FixedId(long instance, long expiresAtMillis, long session) implements Ids {
         public FixedId {
-            if (instance < 0 || instance >= PublisherId.INSTANCES || expiresAtMillis < 0) {
+            if (instance < 0 || instance >= PublisherId.INSTANCES || expiresAtMillis < 0 || session >>> 61 != 0) {
                 throw new IllegalArgumentException(
-                        "The instance must be from 0 to 2^62 - 1, and the expiry must not be negative");
+                        "The instance must be from 0 to 2^62 - 1, the session below 2^61, and the expiry must not be negative");
             }
         }
 
@@ -73,7 +77,15 @@ public record PublisherOptions(
 
     /** Publishes under this one expiring ID, and never renews it. The expiry may be at most an hour ahead. */
     public PublisherOptions withId(long instance, long expiresAtMillis) {
-        return with(new FixedId(instance, expiresAtMillis));
+        return withId(instance, expiresAtMillis, 0);
+    }
+
+    /**
+     * For processes that have an order of their own. This one never goes above a later one's session, so once that has logged a
+     * message, nothing of this one can follow, however long it was frozen. Each refusal uses up a session: leave wide gaps.
+     */
+    public PublisherOptions withId(long instance, long expiresAtMillis, long session) {
+        return with(new FixedId(instance, expiresAtMillis, session));
     }
 
     /** Publishes under random IDs that live this long. Shorter lives take less of a partition's budget when processes come and go. */

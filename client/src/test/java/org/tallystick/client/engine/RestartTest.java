@@ -15,6 +15,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Refusal;
@@ -62,6 +63,17 @@ class RestartTest {
                         .failure())
                 .isEqualTo(Failure.FENCED);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @Test
+    void aProcessWithAGivenSessionNeverGoesAboveALaterOne() {
+        PublisherEngine frozen = first.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, 1000));
+        PublisherEngine successor = second.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, 2000));
+        exchange.await(successor.send(text("successor")));
+        exchange.await(frozen.nextSequence(FIRST));
+
+        assertThat(exchange.failureOf(frozen.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("successor");
     }
 
     @Test

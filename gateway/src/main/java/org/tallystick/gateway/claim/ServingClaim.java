@@ -87,6 +87,7 @@ public final class ServingClaim {
     /** Its last write. Null until it holds the claim. */
     private @Nullable Version own;
 
+    private long term;
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -106,6 +107,11 @@ public final class ServingClaim {
     /** Only this claim's thread may use it, and only once the claim has been confirmed. */
     public HandoverLog handover() {
         return handover;
+    }
+
+    /** Higher than that of every earlier holder. Like {@link #handover}, it is for this claim's thread, once confirmed. */
+    public long term() {
+        return term;
     }
 
     /** Completes if it is refused or replaced. That is final. */
@@ -252,6 +258,7 @@ public final class ServingClaim {
         return register.replace(last, new Holder(process, socket, handover.encode()).encode())
                 .thenAcceptAsync(
                         written -> {
+                            term = own == null ? written.writes() : term;
                             own = written;
                             mustReread = false;
                             validUntilNanos = startNanos + VALIDITY.toNanos();

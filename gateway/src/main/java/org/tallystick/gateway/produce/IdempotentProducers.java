@@ -15,6 +15,7 @@ import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Names;
 
@@ -43,21 +44,22 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.claim = claim;
         this.thread = thread;
         this.idle = idle;
-        this.ids = new SharedIds(client, thread, idle);
+        this.ids = new SharedIds(client, claim, thread, idle);
     }
 
     /** @param allowed fails if the batch must not be sent */
     CompletableFuture<List<Receipt>> publish(
-            TopicPartition partition, IncomingBatch batch, CompletableFuture<?> allowed) {
+            TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
                             if (inherited.isCompletedExceptionally()) {
                                 inherited = claim.confirmed().thenRunAsync(this::inherit, thread);
                             }
+                            CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
                             return stateOf(new Key(batch.producerId(), partition))
-                                    .publish(batch, CompletableFuture.allOf(inherited, allowed));
+                                    .publish(batch, allowed.thenCompose(topic -> loaded.thenApply(_ -> topic)));
                         },
                         thread)
                 .thenCompose(receipts -> receipts);
@@ -89,7 +91,7 @@ final class IdempotentProducers implements ProducerState.Runs {
                 .i64(run.id.expiresAtMillis())
                 .i64(run.firstPosition)
                 .i64(run.firstSequence);
-        return claim.handover().append(out.toArray(), run.id.forgottenAtMillis());
+        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
     private void inherit() {

@@ -112,7 +112,8 @@ public final class Produce {
         // turn.
         IncomingBatch kept = isTaken ? batch : batch.withoutContents();
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
-                ? idempotent.publish(new TopicPartition(topic, part.index()), kept, allowed)
+                ? idempotent.publish(
+                        new TopicPartition(topic, part.index()), kept, allowed.thenCompose(_ -> app.topic(topic)))
                 : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, kept)))
                         .thenCompose(sent -> sent);
         return receipts.whenComplete((_, _) -> memory.give(charged));

@@ -8,13 +8,15 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.Publisher;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
@@ -54,6 +56,7 @@ final class ProducerState {
     private boolean mustAskTheLog;
     private int unanswered;
     private long usedAtMillis;
+    private long retentionMillis = Retention.UNLIMITED;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
 
     ProducerState(long producerId, TopicPartition partition, SharedIds ids, Runs stored, Executor thread) {
@@ -75,11 +78,13 @@ final class ProducerState {
 
     /** Whether nothing that it could send again would be recognised. */
     boolean isForgotten(long idleSinceMillis) {
-        return !isBusy() && usedAtMillis < idleSinceMillis && runs.stream().allMatch(ProducerState::isForgotten);
+        return !isBusy() && usedAtMillis < idleSinceMillis && runs.stream().allMatch(this::isForgotten);
     }
 
-    private static boolean isForgotten(Run run) {
-        return System.currentTimeMillis() > run.id.forgottenAtMillis();
+    /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
+    private boolean isForgotten(Run run) {
+        long provableUntilMillis = run.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
+        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(run.id), provableUntilMillis);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
@@ -107,13 +112,16 @@ final class ProducerState {
      *
      * @param ready fails if the batch must not be sent
      */
-    CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<?> ready) {
+    CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<Topic> ready) {
         if (batch.epoch() > latestEpochSeen) {
             latestEpochSeen = batch.epoch();
             firstSequenceSeen = batch.firstSequence();
         }
         unanswered++;
-        return order.then(() -> Futures.on(thread, ready).thenCompose(_ -> send(batch)))
+        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> {
+                    retentionMillis = topic.retention().millis();
+                    return send(batch);
+                }))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
@@ -138,7 +146,7 @@ final class ProducerState {
         if (nextPosition < 0) {
             nextPosition = nearest(runs.getLast().firstPosition, firstSequenceSeen);
         }
-        runs.removeIf(ProducerState::isForgotten);
+        runs.removeIf(this::isForgotten);
         return sendFrom(nearest(nextPosition, batch.firstSequence()), batch, 0);
     }
 
@@ -209,18 +217,21 @@ final class ProducerState {
     }
 
     private CompletableFuture<List<Receipt>> sendUnder(Run run, long position, IncomingBatch batch, int from, int to) {
-        Publisher publisher = ids.publisherOf(run.id);
-        List<CompletableFuture<Receipt>> each = publisher.sendTogether(
-                partition, run.sequenceAt(position), batch.contents().subList(from, to));
+        List<CompletableFuture<Receipt>> each = ids.publisherOf(run.id)
+                .sendTogether(
+                        partition, run.sequenceAt(position), batch.contents().subList(from, to));
         long end = position + each.size();
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = Futures.forEach(each, receipt -> receipt)
                 .whenCompleteAsync(
-                        (_, error) -> {
+                        (logged, error) -> {
+                            if (error == null && ids.isOwn(logged.getLast())) {
+                                run.onOwnSliceLogged();
+                            }
                             if (error == null || Failures.is(Failure.RECEIPT_EXPIRED, error)) {
                                 nextPosition = Math.max(nextPosition, end);
                             } else {
-                                onFailed(run, position, each, publisher);
+                                onFailed(run, position, each);
                             }
                         },
                         thread);
@@ -230,7 +241,7 @@ final class ProducerState {
     }
 
     /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */
-    private void onFailed(Run run, long position, List<CompletableFuture<Receipt>> each, Publisher publisher) {
+    private void onFailed(Run run, long position, List<CompletableFuture<Receipt>> each) {
         int logged = 0;
         while (!each.get(logged).isCompletedExceptionally()) {
             logged++;
@@ -238,10 +249,6 @@ final class ProducerState {
         Throwable error = each.get(logged).exceptionNow();
         if (Failures.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
             run.endAt(position + logged);
-        }
-        if (Failures.is(Failure.FENCED, error)) {
-            ids.discard(run.id, publisher);
-            mustAskTheLog = true;
         }
         nextPosition = Math.min(nextPosition, position);
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run is certified in the handover log before anything is sent under it. So a batch has the same ID and numbers whichever
  * gateway process sends it, and the log takes it once (P4). The producer moves on to another run only when it is certain
- * where this one ends: either all that was ever signed under it is acknowledged, or its ID has expired.
+ * where this one ends: either all that could ever be logged under it is acknowledged, or its ID has expired.
  *
  * <p>A <i>position</i> is Kafka's sequence number, except that it does not wrap round.
  */
@@ -22,18 +22,19 @@ final class Run {
     private long endPosition = OPEN;
     private long sentUpTo;
 
-    /** Whether this process knows of every slice signed under it, and none has failed. If not, only the log knows where it stands. */
-    private boolean isCertain;
+    /** True if this process began it, or has since logged a slice under it, after which no earlier process can. */
+    private boolean isOwn;
 
+    private boolean hasFailed;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> ending;
 
-    Run(SharedIds.Id id, long firstPosition, long firstSequence, boolean isCertain) {
+    Run(SharedIds.Id id, long firstPosition, long firstSequence, boolean isOwn) {
         this.id = id;
         this.firstPosition = firstPosition;
         this.firstSequence = firstSequence;
         this.sentUpTo = firstPosition;
-        this.isCertain = isCertain;
+        this.isOwn = isOwn;
     }
 
     long sequenceAt(long position) {
@@ -52,8 +53,13 @@ final class Run {
         return endPosition == OPEN;
     }
 
+    /** If not, a slice that this process does not await may yet be logged, and only the log knows where the run stands. */
     boolean isCertain() {
-        return isCertain;
+        return isOwn && !hasFailed;
+    }
+
+    void onOwnSliceLogged() {
+        isOwn = true;
     }
 
     boolean isSettled() {
@@ -69,13 +75,13 @@ final class Run {
     void onSent(long upToPosition, CompletableFuture<?> outcome) {
         boolean isNew = upToPosition > sentUpTo;
         sentUpTo = Math.max(sentUpTo, upToPosition);
-        settled = CompletableFuture.allOf(settled, outcome.handle((_, error) -> isCertain &= error == null || !isNew));
+        settled = CompletableFuture.allOf(settled, outcome.handle((_, error) -> hasFailed |= error != null && isNew));
     }
 
     /** Ends it after what has been sent, if all of that is acknowledged. Otherwise it stays open, and is no longer certain. */
     CompletableFuture<Void> end() {
         if (ending == null) {
-            ending = settled.thenRun(() -> endAt(isCertain ? sentUpTo : OPEN));
+            ending = settled.thenRun(() -> endAt(isCertain() ? sentUpTo : OPEN));
         }
         return ending;
     }

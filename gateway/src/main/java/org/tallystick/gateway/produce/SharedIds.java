@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.InOrder;
 import org.tallystick.ledger.log.PublisherId;
 
@@ -36,12 +39,10 @@ final class SharedIds {
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Id(long instance, long expiresAtMillis) {
-        /** From then on the partition may have forgotten the ID, and cannot tell a batch that is sent again from a new one. */
-        long forgottenAtMillis() {
-            return expiresAtMillis + Duration.ofMinutes(1).toMillis();
-        }
-    }
+    /** The client library uses up a session at each refusal. */
+    private static final long SESSIONS_PER_TERM = 1 << 20;
+
+    record Id(long instance, long expiresAtMillis) {}
 
     /** One ID in one partition. */
     private final class Slot {
@@ -67,6 +68,7 @@ final class SharedIds {
     }
 
     private final TallyClient client;
+    private final ServingClaim claim;
     private final Executor thread;
     private final long halfLifeMillis;
     private final Map<Id, Publisher> publishers = new HashMap<>();
@@ -74,14 +76,20 @@ final class SharedIds {
     private Id first = new Id(0, 0);
     private long runsBegun;
 
-    SharedIds(TallyClient client, Executor thread, Duration halfLife) {
+    SharedIds(TallyClient client, ServingClaim claim, Executor thread, Duration halfLife) {
         this.client = client;
+        this.claim = claim;
         this.thread = thread;
         this.halfLifeMillis = halfLife.toMillis();
     }
 
     boolean isPastHalfLife(Id id) {
         return System.currentTimeMillis() > id.expiresAtMillis - halfLifeMillis;
+    }
+
+    /** A successor may send under an ID until it expires, and such a batch too must be recognised when it comes again. */
+    long forgottenAtMillis(Id id) {
+        return id.expiresAtMillis + halfLifeMillis;
     }
 
     /**
@@ -138,19 +146,21 @@ final class SharedIds {
         first = new Id(RANDOM.nextLong(PublisherId.INSTANCES - MAX_IDS), now + 2 * halfLifeMillis);
         slots.clear();
         publishers.keySet().stream()
-                .filter(id -> now > id.forgottenAtMillis())
+                .filter(id -> now > forgottenAtMillis(id))
                 .toList()
-                .forEach(id -> discard(id, publisherOf(id)));
+                .forEach(id -> Objects.requireNonNull(publishers.remove(id)).abort());
     }
 
+    /** Its session follows from the claim and not from the clock, so a gateway that has been replaced can never outbid its successor. */
     Publisher publisherOf(Id id) {
         return publishers.computeIfAbsent(
-                id, _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(id.instance, id.expiresAtMillis)));
+                id,
+                _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(
+                        id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM)));
     }
 
-    /** The next batch under this ID starts a new session. */
-    void discard(Id id, Publisher publisher) {
-        publisher.abort();
-        publishers.remove(id, publisher);
+    /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */
+    boolean isOwn(Receipt receipt) {
+        return receipt.proof().header().session() / SESSIONS_PER_TERM == claim.term();
     }
 }

@@ -112,7 +112,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void charge(long bytes) {
         if (memory != null) {
             if (!memory.take(bytes)) {
-                throw new InvalidRequestException(memory.describeLack());
+                if (channel.isActive()) {
+                    LOG.warn("Closed a connection. {}", memory.describeLack());
+                }
+                throw new InvalidRequestException("its user is short of memory");
             }
             chargedBytes += bytes;
         }
