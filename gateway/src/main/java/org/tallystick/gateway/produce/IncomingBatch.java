@@ -37,10 +37,6 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
         return producerId != RecordBatch.NO_PRODUCER_ID;
     }
 
-    IncomingBatch withoutContents() {
-        return new IncomingBatch(producerId, epoch, firstSequence, List.of(), 0);
-    }
-
     /** @throws ApiException with the error for the client */
     static IncomingBatch of(@Nullable BaseRecords records) {
         try {

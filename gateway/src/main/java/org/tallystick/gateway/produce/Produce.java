@@ -108,13 +108,11 @@ public final class Produce {
         CompletableFuture<TopicPartition> allowed = isTaken
                 ? app.partition(topic, part.index(), Right.PUBLISH)
                 : CompletableFuture.failedFuture(new NotEnoughReplicasException(memory.describeLack()));
-        // Even a batch that is refused counts in its producer's order, but it must not be kept while it waits for its
-        // turn.
-        IncomingBatch kept = isTaken ? batch : batch.withoutContents();
+        // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(
-                        new TopicPartition(topic, part.index()), kept, allowed.thenCompose(_ -> app.topic(topic)))
-                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, kept)))
+                        new TopicPartition(topic, part.index()), batch, allowed.thenCompose(_ -> app.topic(topic)))
+                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
         return receipts.whenComplete((_, _) -> memory.give(charged));
     }

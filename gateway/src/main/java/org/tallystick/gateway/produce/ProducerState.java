@@ -117,6 +117,11 @@ final class ProducerState {
             latestEpochSeen = batch.epoch();
             firstSequenceSeen = batch.firstSequence();
         }
+        usedAtMillis = System.currentTimeMillis();
+        if (ready.isCompletedExceptionally()) {
+            // It may have been refused for lack of memory, so it must not wait for its turn.
+            return ready.thenApply(_ -> List.of());
+        }
         unanswered++;
         return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> {
                     retentionMillis = topic.retention().millis();
