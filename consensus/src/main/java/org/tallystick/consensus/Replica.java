@@ -391,7 +391,14 @@ public final class Replica {
                 settlement.certifiedBatches(),
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
-                Arrays.stream(led).boxed().toList());
+                Arrays.stream(led).boxed().toList(),
+                IntStream.range(0, led.length).mapToObj(peers::isVoting).toList(),
+                requests.longestWaitMicros() / 1000);
+    }
+
+    /** By member. */
+    public List<PublisherIdsInUse> publisherIdsInUse() {
+        return PublisherIdsInUse.in(partitions.all(), context.seat.size());
     }
 
     public Leadership leadership() {

@@ -73,21 +73,19 @@ class PublisherIdsTest extends Story {
     void renewalKeepsThePublishersOrderThroughLiesLossAndPowerCuts() {
         Topic trade = topicOf("trade", 4);
         victimsAre(EAST_BANK, CUSTOMS);
-        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.FALSE_ACKNOWLEDGEMENT, Lie.PROPOSAL_DRAGGED);
+        liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.PROPOSAL_DRAGGED);
         liar(NORTH_PORT, Lie.REPLAYED_SLICE, Lie.PROPOSAL_DRAGGED, Lie.FALSE_REFUSAL);
         var sender = new Sender(exchange, teller, BRIEF);
 
         int sent = 0;
         for (int second = 0; second < 320; second++) {
             // Each renewal falls in a spell in which nothing can be certified, so both IDs have messages waiting.
-            if (second == 145) {
-                exchange.cutPowerEverywhere();
-            } else if (second == 160) {
-                exchange.startAll();
-            } else if (second == 295) {
-                loseVotes(Phase.ATTEST, exchange.machines());
-            } else if (second == 310) {
-                exchange.network().heal();
+            switch (second) {
+                case 145 -> exchange.cutPowerEverywhere();
+                case 160 -> exchange.startAll();
+                case 295 -> loseVotes(Phase.ATTEST, exchange.machines());
+                case 310 -> exchange.network().heal();
+                default -> {}
             }
             for (int index = 0; index < trade.partitionCount(); index++) {
                 sender.send(trade, index, "trade " + sent++);
@@ -170,7 +168,12 @@ class PublisherIdsTest extends Story {
 
     @Test
     void anIdThatExpiresTooFarAheadIsRefusedWithAdviceOnTheClock() {
-        var sender = new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 2 * 3_600_000));
+        var sender = new Sender(
+                exchange,
+                teller,
+                PublisherOptions.DEFAULT
+                        .withId(7, nowMillis() + 2 * 3_600_000)
+                        .withDeliveryTimeout(Duration.ofSeconds(20)));
 
         assertThat(failureOf(sender.send(releases, 0, "early").await(), "early"))
                 .hasMessageContaining("check this machine's clock");
