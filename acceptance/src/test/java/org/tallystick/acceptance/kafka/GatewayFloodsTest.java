@@ -208,24 +208,18 @@ class GatewayFloodsTest {
     void oneUserCannotTakeTheMemoryWithConsumersThatOutliveTheirConnections() throws Exception {
         TallyProcess gateway = startWithPasswords();
         Wire wire = logInAsMallory();
+        // The gateway stops reading from a client that leaves its answers unread.
+        Thread.startVirtualThread(wire::discardAnswers);
         try {
-            for (int round = 0; round < 10; round++) {
-                for (int n = 0; n < 100; n++) {
-                    var join = new JoinGroupRequestData()
-                            .setGroupId(rig.name("group"))
-                            .setProtocolType("consumer")
-                            .setSessionTimeoutMs(600_000)
-                            .setRebalanceTimeoutMs(600_000);
-                    join.protocols()
-                            .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[600_000]));
-                    wire.send(Wire.encode(join, (short) 9));
-                    if (n >= 20) {
-                        wire.receive();
-                    }
-                }
-                for (int n = 0; n < 20; n++) {
-                    wire.receive();
-                }
+            for (int n = 0; n < 1_000; n++) {
+                var join = new JoinGroupRequestData()
+                        .setGroupId(rig.name("group"))
+                        .setProtocolType("consumer")
+                        .setSessionTimeoutMs(600_000)
+                        .setRebalanceTimeoutMs(600_000);
+                join.protocols()
+                        .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[600_000]));
+                wire.send(Wire.encode(join, (short) 9));
             }
         } catch (IOException closed) {
             // That is the defence.

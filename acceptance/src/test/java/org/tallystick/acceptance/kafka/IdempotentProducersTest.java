@@ -49,8 +49,12 @@ class IdempotentProducersTest {
         return rig.startGateway(port, app, "--producer-idle 5").awaitOutput("ready:");
     }
 
-    private static void awaitLogged(String topic, int count) {
-        Rig.until(topic + " had " + count + " messages", () -> rig.log(topic).size() >= count);
+    private static void awaitLogged(String topic, int count, TallyProcess kcat, TallyProcess kafkajs) {
+        Rig.until(topic + " had " + count + " messages", () -> {
+            assertThat(kcat.errorOutput()).doesNotContainIgnoringCase("fatal").doesNotContain("terminating");
+            assertThat(kafkajs.errorOutput()).isEmpty();
+            return rig.log(topic).size() >= count;
+        });
     }
 
     @Test
@@ -58,8 +62,9 @@ class IdempotentProducersTest {
         String topic = rig.topic(1);
         var expected = new ArrayList<String>();
         TallyProcess gateway = startForgetfulGateway();
+        // Without -E, kcat exits as soon as its only broker is down.
         try (var java = rig.producer(bootstrap);
-                var kcat = rig.kcat("-P -X enable.idempotence=true -b 127.0.0.1:" + port + " -t " + topic);
+                var kcat = rig.kcat("-P -E -X enable.idempotence=true -b 127.0.0.1:" + port + " -t " + topic);
                 var kafkajs = rig.kafkajs("idempotent.js", "127.0.0.1:" + port, topic)) {
             for (String stage : List.of("new", "expired", "expired and restarted", "forgotten and restarted")) {
                 if (!stage.equals("new")) {
@@ -78,7 +83,7 @@ class IdempotentProducersTest {
                 kcat.type("kcat " + stage + "\n".repeat(4096));
                 kafkajs.type("kafkajs " + stage + "\n");
                 List.of("another ", "java ", "kcat ", "kafkajs ").forEach(client -> expected.add(client + stage));
-                awaitLogged(topic, expected.size());
+                awaitLogged(topic, expected.size(), kcat, kafkajs);
             }
             kcat.finish().succeeded();
             kafkajs.finish().succeeded();

@@ -2,6 +2,7 @@ package org.tallystick.acceptance.kafka;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -91,6 +92,15 @@ final class Wire implements AutoCloseable {
     ByteBuffer receive() throws IOException {
         var in = new DataInputStream(socket.getInputStream());
         return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+    }
+
+    /** Returns when the connection has closed. */
+    void discardAnswers() {
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            // The sender notices that too.
+        }
     }
 
     /** Sends all but the last byte of a request of this length. */
