@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -44,6 +44,7 @@ final class Chain {
         this.context = context;
         this.retention = retention;
         this.summary = summary.copy();
+        context.diskShares.charge(summary);
         this.sequences = sequences;
         this.certified = certified;
         onHeadMoved();
@@ -134,9 +135,12 @@ final class Chain {
         return checkpointDueAtMillis;
     }
 
-    /** Call it only for the governance log. */
-    boolean backsBarrier() {
-        return backed.stream().anyMatch(link -> Enactment.isBarrier(link.batch()));
+    /**
+     * The governance log takes one batch at a time. So the catalog is at a new batch's parent when that is judged, and whether it
+     * fits its members' shares, or follows a change of the roster, is the same at every replica.
+     */
+    boolean awaitsGovernanceCertificate() {
+        return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
     long checkpointedUnder() {
@@ -152,15 +156,15 @@ final class Chain {
         return false;
     }
 
-    /** The one checkpoint that may follow the tip with this time, or null if none is due by then. The first of an epoch is due at once, as is one that removes rows. */
+    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long epochBeganAt) {
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
-        boolean isDue = atTip.checkpointedUnder() < epochBeganAt
+        boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
                 || !removal.rows().isEmpty()
                 || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
@@ -321,6 +325,7 @@ final class Chain {
     void skipTo(LogStart start) {
         backOnly(List.of());
         certified = start.snapshot().head();
+        context.diskShares.release(summary);
         summary = LogSummary.at(start);
         sequences.reset(start.sequences());
         onHeadMoved();
@@ -337,7 +342,7 @@ final class Chain {
             backedBytes -= batch.sizeBytes();
             context.custody.release(link.chargedTo(), batch);
             sequences.certify(batch);
-            summary.add(batch);
+            context.diskShares.add(summary, batch);
             certified = batch.head();
         }
         onHeadMoved();

@@ -397,6 +397,13 @@ public final class Replica {
     }
 
     /** By member. */
+    public List<SharesInUse> sharesInUse() {
+        return IntStream.range(0, context.seat.size())
+                .mapToObj(partitions::sharesInUse)
+                .toList();
+    }
+
+    /** By member. */
     public List<PublisherIdsInUse> publisherIdsInUse() {
         return PublisherIdsInUse.in(partitions.all(), context.seat.size());
     }

@@ -125,6 +125,10 @@ final class FakeNode implements ServingHost, ShardThread {
         syncAndRun();
     }
 
+    App newApp(int member, String name) {
+        return issue(seat.roster(), authorities, member, name, random);
+    }
+
     private static App issue(Roster roster, List<SigningKey> authorities, int member, String name, Random random) {
         var keys = PrivateKeys.generate(random);
         return new App(
@@ -176,10 +180,10 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     private Submission signed(App app, SigningKey signer, SliceHeader header, Records records) {
-        Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
+        Authorship authorship = Authorship.sign(seat.roster().exchange(), app.credential(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+        return new Submission(slice, Admission.of(List.of(), slice));
     }
 
     /** Adds this node's tag. It takes only so many slices a second without one. */
@@ -192,7 +196,7 @@ final class FakeNode implements ServingHost, ShardThread {
                         app.credential().app())
                 .orElseThrow();
         List<TagKey> keys = Collections.nCopies(seat.size(), key);
-        return untagged -> new Submission(untagged.slice(), Admission.of(app.credential(), keys, untagged.slice()));
+        return untagged -> new Submission(untagged.slice(), Admission.of(keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {

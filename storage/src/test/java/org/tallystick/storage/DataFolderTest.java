@@ -114,7 +114,7 @@ class DataFolderTest {
             byte[] record = Arrays.copyOfRange(
                     file, (int) place.position(), (int) place.position() + place.length() + Checksums.BYTES);
             var numbers = new AppNumbers();
-            numbers.assign(Samples.publisher(0));
+            numbers.assign(Samples.appOf(Samples.publisher(0)));
             assertThat(PackedBatch.lengthOf(record, numbers)).isEqualTo(place.length());
             assertThat(PackedBatch.unpack(record, record.length, numbers))
                     .isEqualTo(ByteBuffer.wrap(

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
-import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -22,7 +21,6 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
@@ -299,7 +297,7 @@ final class Lane extends Line.Item<Lane> {
         for (int i = 0; i < flight.messages.size(); i++) {
             Pending message = flight.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            outcomes.acknowledge(message, receipt(message, path, logged.proof()));
+            outcomes.acknowledge(message, path, logged.proof());
         }
         outbox.onLanded(flight, true);
     }
@@ -316,7 +314,7 @@ final class Lane extends Line.Item<Lane> {
             long sequence = flight.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
             if (holder.recordHashes().get(index).equals(own.get(i))) {
-                outcomes.acknowledge(message, receipt(message, tree.path(index), proof));
+                outcomes.acknowledge(message, tree.path(index), proof);
             } else {
                 conflict = new ClientException(
                         Failure.SEQUENCE_CONFLICT,
@@ -413,6 +411,8 @@ final class Lane extends Line.Item<Lane> {
     void onRefused(Flight flight, Refusal reason) {
         // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
         session++;
+        // A share comes back, and the next slice must then take the number that this one has left unused.
+        ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
                 ? new ClientException(
                         Failure.SEQUENCE_GAP,
@@ -423,15 +423,13 @@ final class Lane extends Line.Item<Lane> {
     }
 
     private String overQuota() {
-        return "This app or its member has used up its budget of publisher IDs in the partition, so the message was not"
-                + " published. (Only a member that has kept it could still log it, once, when there is room.) An expiring ID is given back within 2 minutes of its expiry, which is "
-                + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
-                + " minutes after its first use by default, and an hour at"
-                + " most. A named ID is given back by `tally propose retire-publishers`, and all of an app's by revoking"
-                + " it. A quorum can raise the budget with `tally propose publisher-budget`."
-                + (partition == Catalog.GOVERNANCE_PARTITION
-                        ? " Or else the member's share of the governance log is used up: see `tally limit list`."
-                        : "");
+        return "This app or its member has used up its budget of publisher IDs in the partition"
+                + (partition == Catalog.GOVERNANCE_PARTITION ? ", or its share of the governance log" : "")
+                + ", so the message was not published. Only a member that has kept it could still log it, once."
+                + " An expiring ID comes back within 2 minutes of its expiry, which by default is "
+                + PublisherOptions.DEFAULT_ID_LIFE.toMinutes() + " minutes after its first use. A named ID comes back"
+                + " by `tally propose retire-publishers`, and all of an app's by revoking it. A quorum can raise a"
+                + " topic's budget with `tally propose publisher-budget`.";
     }
 
     /** Some of its slices may yet be logged. So if the right comes back, it goes on as a new process would. */
@@ -468,14 +466,5 @@ final class Lane extends Line.Item<Lane> {
     private void fail(Flight flight, ClientException error) {
         flight.messages.forEach(message -> outcomes.fail(message, error));
         outbox.onLanded(flight, false);
-    }
-
-    private Receipt receipt(Pending message, MerklePath path, SliceProof proof) {
-        return new Receipt(
-                message.record,
-                path,
-                proof,
-                outcomes.roster().charterOf(proof.batch().header().group()),
-                EpochProof.chainOf(outcomes.roster()));
     }
 }

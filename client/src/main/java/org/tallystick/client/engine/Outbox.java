@@ -190,11 +190,11 @@ final class Outbox implements Traffic {
     private void sign(List<Flight> fresh) {
         var headers = new ArrayList<SliceHeader>(fresh.size());
         fresh.forEach(flight -> headers.add(flight.header));
-        List<Authorship> shares = Authorship.sign(context.roster.exchange(), signingKey, headers);
+        List<Authorship> shares = Authorship.sign(context.roster.exchange(), credential, signingKey, headers);
         for (int i = 0; i < fresh.size(); i++) {
             Flight flight = fresh.get(i);
             var slice = new Slice(flight.header, shares.get(i), flight.records);
-            flight.submission = new Submission(slice, Admission.of(credential, tagKeys, slice));
+            flight.submission = new Submission(slice, Admission.of(tagKeys, slice));
         }
         signedAtMicros = context.now();
     }
@@ -287,6 +287,11 @@ final class Outbox implements Traffic {
         } else if (reason == Refusal.THROTTLED && route.uses(from)) {
             outcomes.blame(context.roster.memberName(from.member)
                     + " says that this app or its member is over its agreed rate: see `tally limit list`");
+        } else if (reason == Refusal.OVER_DISK_SHARE && route.uses(from)) {
+            outcomes.blame(
+                    context.roster.memberName(from.member)
+                            + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
+                            + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
         if (flight.lane.couldBeRefused(flight, reason)) {
             if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason)) {

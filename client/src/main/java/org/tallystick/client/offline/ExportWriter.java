@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.Provenance;
 
 /** Writes a run of one partition's ranges as a file. The file is valid only once it has been {@linkplain #finish finished}. */
 public final class ExportWriter {
@@ -13,10 +13,10 @@ public final class ExportWriter {
 
     private final OutputStream out;
 
-    public ExportWriter(OutputStream out, Setting setting) throws IOException {
+    public ExportWriter(OutputStream out, Provenance provenance) throws IOException {
         this.out = out;
         out.write(FIRST_LINE.getBytes(StandardCharsets.US_ASCII));
-        writePart(setting.encode());
+        writePart(provenance.encode());
     }
 
     public void add(CertifiedRange range) throws IOException {

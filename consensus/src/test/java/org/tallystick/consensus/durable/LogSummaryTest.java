@@ -29,8 +29,10 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 
 class LogSummaryTest {
+    private static final int MEMBERS = 3;
     private static final long SECOND = 1000;
     private static final ChainHead GENESIS = ChainHead.genesis(Accumulator.EMPTY_ROOT, 1);
     private static final PrivateKeys KEYS = PrivateKeys.generate(new Random(1));
@@ -79,6 +81,23 @@ class LogSummaryTest {
     }
 
     @Test
+    void eachMemberIsChargedExactlyWhatItHasAboveTheTrimPoint() {
+        retention = new Retention(100 * SECOND, 50_000);
+        for (int second = 0; second < 1000; second++) {
+            passSecond(second % 400 < 250);
+            var expected = new long[MEMBERS];
+            batches.stream()
+                    .skip(summary.start().height())
+                    .flatMap(batch -> batch.slices().stream())
+                    .forEach(slice ->
+                            expected[slice.header().publisher().app().member()] += RetainedBytes.costOf(slice));
+            var charged = new long[MEMBERS];
+            summary.addRetainedTo(charged, 1);
+            assertThat(charged).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void aReplicaThatStartsAtAnyTrimPointEndsUpWithTheSameSummary() {
         var random = new Random(2);
         int tried = 0;
@@ -106,7 +125,7 @@ class LogSummaryTest {
         if (withRecord) {
             var records = Records.of(List.of(new byte[1000]));
             var header = new SliceHeader(
-                    new PublisherId(new AppId(0, "app", KEYS.publicKeys()), 0),
+                    new PublisherId(new AppId((int) (head.nextOffset() % MEMBERS), "app", KEYS.publicKeys()), 0),
                     1,
                     0,
                     head.nextOffset(),
@@ -120,7 +139,14 @@ class LogSummaryTest {
                     1,
                     List.of(new Slice(
                             header,
-                            Authorship.sign(GENESIS.hash(), KEYS.signing(), List.of(header))
+                            Authorship.sign(
+                                            GENESIS.hash(),
+                                            Credential.issue(
+                                                    GENESIS.hash(),
+                                                    KEYS.signing(),
+                                                    header.publisher().app()),
+                                            KEYS.signing(),
+                                            List.of(header))
                                     .getFirst(),
                             records))));
         }

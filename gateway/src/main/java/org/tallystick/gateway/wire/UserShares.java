@@ -31,7 +31,7 @@ final class UserShares {
 
     /** It always gets in. The oldest stranger from the address that has the most makes room. */
     synchronized void addStranger(Channel channel) {
-        strangers.add(Origin.of((InetSocketAddress) channel.remoteAddress()), channel);
+        strangers.add(Origin.of((InetSocketAddress) channel.remoteAddress()), false, channel);
         channel.closeFuture().addListener(_ -> removeStranger(channel));
         if (strangers.all().size() > MAX_STRANGERS) {
             strangers.evict().close();

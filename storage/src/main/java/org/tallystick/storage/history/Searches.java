@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
@@ -104,6 +105,9 @@ public final class Searches {
                         : Optional.empty();
             } catch (Blocks.TrimmedException overtaken) {
                 // The trim point has moved, so search what is left.
+            } catch (MalformedException e) {
+                // A block's sequence table is decoded only here.
+                throw Blocks.damaged(partition, bounds.start().height() + 1, e);
             }
         }
     }

@@ -6,6 +6,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -39,18 +40,19 @@ public final class PackedBatch {
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
-            int number = apps.find(header.publisher());
+            var app = AppNumbers.App.of(slices.get(i));
+            int number = apps.find(app);
             VarLongs.write(out, number + 1L);
             if (number == AppNumbers.UNKNOWN) {
                 out.put(header.publisher());
             } else {
-                meant = mix(meant, header.publisher());
+                meant = mix(meant, app);
                 VarLongs.write(out, header.publisher().instance());
                 VarLongs.write(out, header.publisher().expiresAtMillis());
             }
             VarLongs.write(out, header.session());
             VarLongs.write(out, header.firstSequence());
-            slices.get(i).writeAuthorshipAndRecords(out);
+            slices.get(i).writeAuthorshipAndRecords(out, number == AppNumbers.UNKNOWN);
         }
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
@@ -99,19 +101,22 @@ public final class PackedBatch {
         int meant = 0;
         for (int i = 0; i < header.sliceCount(); i++) {
             long number = VarLongs.read(in) - 1;
-            if (number == AppNumbers.UNKNOWN) {
+            AppNumbers.App app = number == AppNumbers.UNKNOWN ? null : apps.named(number);
+            if (app == null) {
                 out.put(PublisherId.read(in));
             } else {
-                PublisherId ofSameApp = apps.named(number);
-                meant = mix(meant, ofSameApp);
-                ofSameApp.writeApp(out);
+                meant = mix(meant, app);
+                app.publisher().writeApp(out);
                 out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
             }
             out.u32(header.partition()).i64(VarLongs.read(in)).i64(VarLongs.read(in));
-            int rest = in.position();
-            Authorship.skip(in);
+            int authorship = in.position();
+            Authorship.skipToIssuerSignature(in);
+            out.raw(bytes, base + authorship, in.position() - authorship);
+            out.put(app == null ? Signature.read(in) : app.issuerSignature());
+            int records = in.position();
             in.skip(in.u32());
-            out.raw(bytes, base + rest, in.position() - rest);
+            out.raw(bytes, base + records, in.position() - records);
         }
         if (header.sliceCount() == 0) {
             out.put(Checkpoint.read(in));
@@ -142,7 +147,7 @@ public final class PackedBatch {
      * The checksum covers whom the numbers meant. A node that has lost part of its journal numbers apps anew, and
      * what it kept from before must then read as damaged.
      */
-    private static int mix(int meant, PublisherId publisher) {
-        return 31 * meant + Long.hashCode(AppNumbers.hashOf(publisher));
+    private static int mix(int meant, AppNumbers.App app) {
+        return 31 * meant + Long.hashCode(app.hash());
     }
 }
