@@ -12,7 +12,6 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.App;
 import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.roster.AppId;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
 public final class Receipts {
@@ -31,11 +30,11 @@ public final class Receipts {
 
     /** Those of the message that it proves. */
     private static List<RecordHeader> headersOf(Receipt receipt, App app) {
-        AppId publisher = receipt.publisher().app();
-        String member = app.client()
-                .roster()
-                .memberNameAt(receipt.proof().batch().header().governanceHeight(), publisher.member());
-        return OutgoingBatch.verifiedHeaders(member, publisher.name(), receipt.timeMillis(), receipt.chainHash());
+        return OutgoingBatch.verifiedHeaders(
+                receipt.publisherMember(app.client().roster()),
+                receipt.publisher().app().name(),
+                receipt.timeMillis(),
+                receipt.chainHash());
     }
 
     /** One receipt for each fetch. It never fails. */
