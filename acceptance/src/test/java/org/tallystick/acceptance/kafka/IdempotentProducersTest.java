@@ -74,15 +74,19 @@ class IdempotentProducersTest {
                     gateway.close();
                     gateway = startForgetfulGateway();
                 }
-                try (var passerBy = rig.producer(bootstrap)) {
-                    passerBy.send(new ProducerRecord<>(topic, "another " + stage))
-                            .get();
+                // Enough to take over whatever the three sleepers had.
+                for (int n = 0; n < 3 && !stage.equals("new"); n++) {
+                    try (var passerBy = rig.producer(bootstrap)) {
+                        passerBy.send(new ProducerRecord<>(topic, "another " + stage))
+                                .get();
+                        expected.add("another " + stage);
+                    }
                 }
                 java.send(new ProducerRecord<>(topic, "java " + stage)).get();
                 // kcat waits for a whole block of its input.
                 kcat.type("kcat " + stage + "\n".repeat(4096));
                 kafkajs.type("kafkajs " + stage + "\n");
-                List.of("another ", "java ", "kcat ", "kafkajs ").forEach(client -> expected.add(client + stage));
+                List.of("java ", "kcat ", "kafkajs ").forEach(client -> expected.add(client + stage));
                 awaitLogged(topic, expected.size(), kcat, kafkajs);
             }
             kcat.finish().succeeded();
