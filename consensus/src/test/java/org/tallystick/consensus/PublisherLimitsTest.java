@@ -89,7 +89,8 @@ class PublisherLimitsTest {
         long expiresAt = group.wallMillis() + 10_000;
         liar.submit(group.expiringSlice(LIAR, 2, expiresAt));
         group.runUntil(() -> honest.height(2) == 2);
-        long removedAt = honest.log.get(2).getLast().last().header().timeMillis() + RowRemoval.GRACE_MILLIS;
+        long removedAt =
+                honest.log.getOrDefault(2, List.of()).getLast().last().header().timeMillis() + RowRemoval.GRACE_MILLIS;
         group.runFor(50 * SECOND);
         group.runUntil(() -> group.wallMillis() >= removedAt - 200);
 

@@ -43,7 +43,7 @@ class PublisherRulesTest {
     @Test
     @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
     void retiringTheSameInstancesAgainAndAgainTakesNoQuadraticTime() {
-        int count = 130_000;
+        long count = 130_000;
         LongStream.range(0, count).forEach(i -> rules.add(new RetirePublishers("bank", "desk", 2 * i, 2 * i), 1, 10));
         LongStream.range(0, count)
                 .forEach(i -> rules.add(new RetirePublishers("bank", "desk", 0, 2 * count + i), 1, 11));
