@@ -26,6 +26,8 @@ final class Ballots {
     /** This replica's own latest ask for a later view. It enters {@link #asks} only once it is durable. */
     @Nullable
     Ask ownAsk;
+    /** How often it has said that ask again, to no avail. */
+    int repeats;
     /** The present view's start: kept by its leader for latecomers, and by a follower until it holds the base. */
     @Nullable
     NewView start;
@@ -46,6 +48,7 @@ final class Ballots {
 
     void onEntering(long view) {
         ownAsk = null;
+        repeats = 0;
         start = null;
         timedOutAt = Context.NEVER;
         queriedAt = Context.NEVER;

@@ -40,7 +40,7 @@ final class Checkpoints {
         return (context.wallMillis >= chain.checkpointDueAtMillis() || isSealDue(context, partition, governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
-                && context.since(partition.timers.leaderSince) >= QUIET_MICROS;
+                && context.since(partition.timers.leaderSince) >= partition.timers.backOff(QUIET_MICROS);
     }
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */
@@ -85,7 +85,7 @@ final class Checkpoints {
             // No clock says when a seal is due, and retired keys count for something until it is made.
             marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, SEAL_MICROS) : 0;
         }
-        if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= marginMicros) {
+        if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= timers.backOff(marginMicros)) {
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);

@@ -10,10 +10,13 @@ import org.tallystick.ledger.wire.Standing;
 /** Times the leaders of the partitions that have work. Only a certificate stops a timer. */
 final class Deadlines {
     /** An overloaded replica has the most to look at, and the least need to look often. */
-    private static final int CHECKS_PER_PATIENCE = 25;
+    private static final int STEPS_PER_PATIENCE = 25;
 
     /** While all is well, a look finds nothing and costs a few cache misses for each partition. */
-    private static final int CHECKS_PER_PATIENCE_WHEN_CALM = 5;
+    private static final int STEPS_PER_PATIENCE_WHEN_CALM = 5;
+
+    /** So the timers cost no more when thousands of partitions are late. They fire somewhat later instead. */
+    static final int PARTITIONS_PER_TICK = 128;
 
     private final Context context;
     private final Peers peers;
@@ -26,9 +29,12 @@ final class Deadlines {
     /** Those whose leader is unfit, or must renew its view. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
-    private long checkedAt = Context.NEVER;
+    private long steppedAt = Context.NEVER;
+    /** The sweep runs downwards from here, so that filling a gap from the end of the list makes it miss nothing. */
+    private int cursor;
+
     private boolean isCalm;
-    private long unfitAtLastCheck;
+    private long unfit;
 
     Deadlines(
             Context context,
@@ -71,26 +77,37 @@ final class Deadlines {
     }
 
     void tick() {
-        isCalm &= peers.unfit() == unfitAtLastCheck;
-        if (context.since(checkedAt)
-                >= patience.micros() / (isCalm ? CHECKS_PER_PATIENCE_WHEN_CALM : CHECKS_PER_PATIENCE)) {
-            checkAll();
-        } else if (peers.standing() == Standing.CURRENT) {
-            urgent.removeIf(partition -> partition.watchIndex < 0);
-            urgent.forEach(this::check);
+        long newlyUnfit = peers.unfit() & ~unfit;
+        isCalm &= peers.unfit() == unfit;
+        unfit = peers.unfit();
+        for (int i = 0; newlyUnfit != 0 && i < watched.size(); i++) {
+            if ((newlyUnfit >> watched.get(i).leader() & 1) != 0) {
+                urgent.add(watched.get(i));
+            }
         }
+        urgent.forEach(this::checkIfCurrent);
         urgent.clear();
+        if (context.since(steppedAt)
+                >= patience.micros() / (isCalm ? STEPS_PER_PATIENCE_WHEN_CALM : STEPS_PER_PATIENCE)) {
+            steppedAt = context.now;
+            if (cursor == 0) {
+                cursor = watched.size();
+                isCalm = true;
+                patience.update();
+                escalations.onSweep();
+            }
+            escalations.onStep();
+        }
+        cursor = Math.min(cursor, watched.size());
+        for (int end = Math.max(0, cursor - PARTITIONS_PER_TICK); cursor > end; ) {
+            checkIfCurrent(watched.get(--cursor));
+        }
     }
 
-    private void checkAll() {
-        checkedAt = context.now;
-        unfitAtLastCheck = peers.unfit();
-        isCalm = true;
-        patience.update();
-        escalations.onTick();
-        // A node that is itself behind or cut off cannot tell whose fault a delay is.
-        for (int i = 0; i < watched.size() && peers.standing() == Standing.CURRENT; i++) {
-            check(watched.get(i));
+    /** A node that is itself behind or cut off cannot tell whose fault a delay is. */
+    private void checkIfCurrent(Partition partition) {
+        if (partition.watchIndex >= 0 && peers.standing() == Standing.CURRENT) {
+            check(partition);
         }
     }
 

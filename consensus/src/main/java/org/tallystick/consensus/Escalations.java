@@ -8,20 +8,25 @@ import java.util.BitSet;
  * every slice to everyone would then make all of them later still.
  */
 final class Escalations {
-    private static final int PER_TICK_IN_OVERLOAD = 2;
+    private static final int PER_STEP_IN_OVERLOAD = 2;
 
     private final int maxFaulty;
     private final BitSet lateLeaders = new BitSet();
+    private boolean isOverload;
     private int left = Integer.MAX_VALUE;
 
     Escalations(int maxFaulty) {
         this.maxFaulty = maxFaulty;
     }
 
-    /** Goes by the leaders that were found late in the tick before. */
-    void onTick() {
-        left = lateLeaders.cardinality() > maxFaulty ? PER_TICK_IN_OVERLOAD : Integer.MAX_VALUE;
+    /** Goes by the leaders that were found late in the sweep before. */
+    void onSweep() {
+        isOverload = lateLeaders.cardinality() > maxFaulty;
         lateLeaders.clear();
+    }
+
+    void onStep() {
+        left = isOverload ? PER_STEP_IN_OVERLOAD : Integer.MAX_VALUE;
     }
 
     void onLate(int leader) {

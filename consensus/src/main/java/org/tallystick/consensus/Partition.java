@@ -326,7 +326,7 @@ final class Partition {
             context.leaderChanges++;
             hasNewLeader = true;
         }
-        timers.onNewView(context.now, leader != formerLeader && !wasPlanned);
+        timers.onNewView(context, leader != formerLeader && !wasPlanned);
         ballots().onEntering(view);
         markChanged();
     }

@@ -20,19 +20,13 @@ final class Patience {
     private static final long LONGEST_SYNC_MICROS = 60_000_000;
     private static final long WINDOW_MICROS = 3_000_000;
 
-    /**
-     * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. No delay
-     * has been measured by then, and changing leaders would only add to the work.
-     */
-    private static final long GRACE_AFTER_RESTART_MICROS = 15_000_000;
-
     private static final class Leader {
         /** The longest time from a slice's turn to its certificate, in this window and the one before. */
         long worst;
 
         long worstBefore;
         long certifiedAt = Context.NEVER;
-        /** The longest that any of its slices has been waiting, as of this tick. */
+        /** The longest that any of its slices has been waiting, as of this sweep. */
         long longestWait;
     }
 
@@ -42,15 +36,13 @@ final class Patience {
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
-    private long graceUntil;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
 
     private long diskStallBefore;
 
-    Patience(Context context, Accusations accusations, boolean isRestart) {
-        graceUntil = isRestart ? Long.MAX_VALUE : Context.NEVER;
+    Patience(Context context, Accusations accusations) {
         this.context = context;
         this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
@@ -95,9 +87,6 @@ final class Patience {
         micros = Math.max(
                 Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum),
                 SYNCS_PER_SLICE * Math.max(diskStall, diskStallBefore));
-        if (context.currentSince != Context.NEVER) {
-            graceUntil = Math.min(graceUntil, context.currentSince + GRACE_AFTER_RESTART_MICROS);
-        }
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
         if (isNewWindow) {
             windowStartedAt = context.now;
@@ -126,9 +115,7 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        long minimum = context.tuning.minPatienceMicros();
-        long least = context.now < graceUntil ? MAX_TIMES_MINIMUM_IN_A_STALL * minimum : 0;
-        return Math.max(Math.max(micros, least), partition.timers.backOff(minimum));
+        return partition.timers.backOff(micros);
     }
 
     /** When every leader is slow, so are heartbeats. */

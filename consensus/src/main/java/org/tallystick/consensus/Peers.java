@@ -94,6 +94,15 @@ final class Peers {
         get(member).wellSince = context.now;
     }
 
+    /** When any peer was last heard after a silence or a restart. */
+    long lastBackInTouchAt() {
+        long latest = Context.NEVER;
+        for (int i = 0; i < others.size(); i++) {
+            latest = Math.max(latest, others.get(i).backInTouchAt);
+        }
+        return latest;
+    }
+
     boolean isAlive(int member) {
         return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
     }

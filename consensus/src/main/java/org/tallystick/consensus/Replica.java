@@ -81,7 +81,7 @@ public final class Replica {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
         partitions = new Partitions(context, recovered);
         var accusations = new Accusations(context);
-        var patience = new Patience(context, accusations, recovered.counter() > 0);
+        var patience = new Patience(context, accusations);
         peers = new Peers(context, patience, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         var heights = new HeightTable();
@@ -98,7 +98,7 @@ public final class Replica {
         deferred = new DeferredProposals(context, ordering);
         proposer = new Proposer(context, partitions, rounds, ordering, requests);
         catchUp = new CatchUp(context, partitions, heights, peers, settlement);
-        viewChanges = new ViewChanges(context, peers, detective);
+        viewChanges = new ViewChanges(context, peers, patience, detective);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
@@ -309,6 +309,7 @@ public final class Replica {
             tick();
             followUpChanges();
         }
+        viewChanges.startWanted();
         viewStarts.broadcastStarts();
         proposer.proposeIfDue();
         followUpChanges();

@@ -53,7 +53,7 @@ final class Settlement {
         }
         context.effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
         requests.onCertified(partition, path);
-        partition.timers.onCertificate();
+        partition.timers.onCertificate(context.now);
         for (Batch batch : path) {
             if (batch.checkpoint() != null) {
                 partition.timers.checkpointDueSince = Context.NEVER;

@@ -2,7 +2,6 @@ package org.tallystick.consensus;
 
 /** The moments from which one partition's leader is timed. They are plain numbers, so an idle partition costs nothing. */
 final class Timers {
-    private static final int MAX_DOUBLINGS = 4;
     private static final long MICROS_PER_HURRY = 10_000_000;
     private static final int HURRIES_SAVED_UP = 6;
 
@@ -17,17 +16,33 @@ final class Timers {
 
     long catchUpReservedUntil = Context.NEVER;
 
+    long certifiedAt = Context.NEVER;
+
+    /** The leaders in a row that have had their full time and certified nothing, since the timeout last doubled. */
     private int failedLeaders;
+
+    private int doublings;
 
     private long hurriedFromView = -1;
     private long hurrySpentUntil = Context.NEVER;
 
-    /** A planned change buys no time, or a leader could stall for ever by asking for one after another. */
-    void onNewView(long now, boolean leaderFailed) {
-        viewEnteredAt = now;
-        if (leaderFailed) {
-            leaderSince = now;
-            failedLeaders++;
+    /**
+     * A planned change buys no time, or a leader could stall for ever by asking for one after another.
+     *
+     * <p>The timeout doubles once f+1 leaders in a row have failed, since one of them was honest and the fault may be in the
+     * timeout. It has no ceiling. A leader that was given up early does not count, so only waiting makes a timeout long:
+     * it stays below the time for which the partition has already stood still.
+     */
+    void onNewView(Context context, boolean leaderFailed) {
+        viewEnteredAt = context.now;
+        if (!leaderFailed) {
+            return;
+        }
+        boolean hadFullTime = context.since(leaderSince) >= 2 * backOff(context.tuning.minPatienceMicros());
+        leaderSince = context.now;
+        if (hadFullTime && ++failedLeaders > context.seat.maxFaulty()) {
+            failedLeaders = 0;
+            doublings++;
         }
     }
 
@@ -44,13 +59,15 @@ final class Timers {
         return since != Context.NEVER && since <= leaderSince;
     }
 
-    void onCertificate() {
+    void onCertificate(long now) {
+        certifiedAt = now;
+        doublings = 0;
         unfinishedSince = Context.NEVER;
         failedLeaders = 0;
     }
 
-    /** Each leader in a row that fails doubles the next one's time, in case the fault is in the timeout. */
-    long backOff(long patienceMicros) {
-        return patienceMicros << Math.clamp(failedLeaders - 1, 0, MAX_DOUBLINGS);
+    /** Every wait that can end a view must go through this, or it would be a ceiling on the time that a view may take. */
+    long backOff(long micros) {
+        return micros << doublings;
     }
 }

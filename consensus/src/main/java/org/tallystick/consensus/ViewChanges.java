@@ -12,18 +12,23 @@ import org.tallystick.ledger.wire.Standing;
  * leaves at a quorum, by when enough honest members have asked to bring all the others along.
  */
 final class ViewChanges {
-    /** An ask is said again after one period of least patience, and lapses after this many. */
+    /** An ask lapses after this many periods of least patience, if the partition has had a certificate since. */
     private static final int ASK_LIFETIME_PERIODS = 6;
+
+    /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */
+    private static final int REPEATS_PER_GAP = 4;
 
     private final Context context;
     private final Peers peers;
     private final Detective detective;
+    private final ViewChangeQueue queue;
     private final long periodMicros;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
 
-    ViewChanges(Context context, Peers peers, Detective detective) {
+    ViewChanges(Context context, Peers peers, Patience patience, Detective detective) {
+        this.queue = new ViewChangeQueue(context, patience);
         this.detective = detective;
         this.context = context;
         this.peers = peers;
@@ -33,19 +38,32 @@ final class ViewChanges {
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     void complain(Partition partition) {
         Ballots.Ask own = partition.ballots().ownAsk;
-        if (!partition.maySpeak() || (own != null && own.blames() && context.since(own.at()) < periodMicros)) {
-            return;
+        if (own == null || !own.blames() || context.since(own.at()) >= periodMicros) {
+            long from = Math.max(partition.view() + 1, partition.askedView());
+            want(partition, nextFitView(partition, from, partition.leader()), true);
         }
-        if (!partition.isStarted()) {
+    }
+
+    private void want(Partition partition, long view, boolean blames) {
+        if (maySay(partition, view, blames)) {
+            queue.want(partition, view, blames);
+        }
+    }
+
+    /** Call once a turn. */
+    void startWanted() {
+        queue.serve(this::start);
+    }
+
+    /** If the present view has not started here, this replica's report or the leader's answer may have been lost. */
+    private void start(Partition partition, long view, boolean blames) {
+        if (blames && !partition.isStarted() && maySay(partition, view, true)) {
             report(partition);
             if (partition.leader() != context.self()) {
                 context.effects.send(partition.leader(), new ViewQuery(partition.id));
             }
         }
-        ask(
-                partition,
-                nextFitView(partition, Math.max(partition.view() + 1, partition.askedView()), partition.leader()),
-                true);
+        ask(partition, view, blames);
     }
 
     /** Others may have given up on a leader a moment before this replica does. It joins them now. */
@@ -55,7 +73,7 @@ final class ViewChanges {
         for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             if ((newlyUnfit >> partition.leader() & 1) != 0
-                    && partition.ballots().hasBlame(partition.view(), oldestLiveAsk())) {
+                    && partition.ballots().hasBlame(partition.view(), oldestLiveAsk(partition))) {
                 complain(partition);
             }
         }
@@ -63,7 +81,7 @@ final class ViewChanges {
 
     /** Gives a view that has only just been entered the time to start. */
     void complainUnlessNew(Partition partition) {
-        if (context.since(partition.timers.viewEnteredAt) >= 2 * periodMicros) {
+        if (!isViewNew(partition)) {
             complain(partition);
         }
     }
@@ -75,16 +93,28 @@ final class ViewChanges {
 
     /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */
     void renewAtOnce(Partition partition) {
-        if (!isComplaining(partition) && partition.timers.tryHurry(context.now, partition.view())) {
-            ask(partition, partition.view() + context.seat.size(), false);
+        if (mayHurry(partition)) {
+            want(partition, partition.view() + context.seat.size(), false);
         }
+    }
+
+    private boolean mayHurry(Partition partition) {
+        return !isComplaining(partition) && partition.timers.tryHurry(context.now, partition.view());
     }
 
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
     void plan(Partition partition, long view) {
-        if (context.since(partition.timers.viewEnteredAt) >= 2 * periodMicros && !isComplaining(partition)) {
-            ask(partition, view, false);
+        if (mayPlan(partition)) {
+            want(partition, view, false);
         }
+    }
+
+    private boolean mayPlan(Partition partition) {
+        return !isViewNew(partition) && !isComplaining(partition);
+    }
+
+    private boolean isViewNew(Partition partition) {
+        return context.since(partition.timers.viewEnteredAt) < 2 * partition.timers.backOff(periodMicros);
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -104,7 +134,7 @@ final class ViewChanges {
         }
         Ballots.@Nullable Ask[] asks = partition.ballots().asks;
         Ballots.Ask earlier = asks[member];
-        if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk()) {
+        if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk(partition)) {
             asks[member] = new Ballots.Ask(view, blames, context.now);
         }
         if (blames && !peers.isFit(partition.leader()) && peers.standing() == Standing.CURRENT) {
@@ -118,9 +148,9 @@ final class ViewChanges {
                 && view <= partition.view() + context.seat.size()
                 && peers.isFit(partition.leaderOf(view))
                 && (partition.leaderOf(view) == member || !partition.hasInheritedWork())) {
-            plan(partition, view);
-            if (view == partition.view() + context.seat.size()) {
-                renewAtOnce(partition);
+            boolean isHurried = view == partition.view() + context.seat.size() && mayHurry(partition);
+            if (isHurried || mayPlan(partition)) {
+                ask(partition, view, false);
             }
         }
         tally(partition);
@@ -145,14 +175,14 @@ final class ViewChanges {
         long toEnter = highestWith(context.seat.quorum(), partition);
         if (toEnter > partition.view()) {
             if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
-                peers.onDeposed(partition.leader(), ballots.timedOutAt >= oldestLiveAsk());
+                peers.onDeposed(partition.leader(), ballots.timedOutAt >= oldestLiveAsk(partition));
             }
             partition.enter(toEnter);
             report(partition);
         }
         long toJoin = highestWith(context.seat.maxFaulty() + 1, partition);
         if (toJoin > partition.view()) {
-            boolean blames = ballots.supporters(toJoin, oldestLiveAsk(), true) > context.seat.maxFaulty();
+            boolean blames = ballots.supporters(toJoin, oldestLiveAsk(partition), true) > context.seat.maxFaulty();
             ask(partition, toJoin, blames || isComplaining(partition));
         }
     }
@@ -165,20 +195,17 @@ final class ViewChanges {
         for (Ballots.Ask candidate : ballots.asks) {
             if (candidate != null && candidate.view() > highest && candidate.view() != counted) {
                 counted = candidate.view();
-                highest = ballots.supporters(counted, oldestLiveAsk(), false) >= supporters ? counted : highest;
+                highest =
+                        ballots.supporters(counted, oldestLiveAsk(partition), false) >= supporters ? counted : highest;
             }
         }
         return highest;
     }
 
     private void ask(Partition partition, long view, boolean blames) {
-        Ballots ballots = partition.ballots();
-        Ballots.Ask own = ballots.ownAsk;
-        // Within a period an ask only gets stronger. Two plans that took turns would each set off the other, for ever.
-        boolean isSaid = own != null
-                && (own.blames() == blames ? own.view() >= view : own.blames())
-                && context.since(own.at()) < periodMicros;
-        if (partition.maySpeak() && !isSaid) {
+        if (maySay(partition, view, blames)) {
+            Ballots ballots = partition.ballots();
+            ballots.repeats = isFutile(partition) ? ballots.repeats + 1 : 0;
             ballots.ownAsk = new Ballots.Ask(view, blames, context.now);
             partition.noteAsked(view);
             context.outbox.say(new Statement.AskView(partition.id, view, blames));
@@ -186,6 +213,29 @@ final class ViewChanges {
                 detective.onBlamingLeader(partition);
             }
         }
+    }
+
+    /** Within a gap an ask only gets stronger. Two plans that took turns would each set off the other, for ever. */
+    private boolean maySay(Partition partition, long view, boolean blames) {
+        Ballots.Ask own = partition.ballots().ownAsk;
+        boolean isSaid = own != null
+                && (own.blames() == blames ? own.view() >= view : own.blames())
+                && context.since(own.at()) < gapMicros(partition);
+        return partition.maySpeak() && !isSaid;
+    }
+
+    /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
+    private long gapMicros(Partition partition) {
+        return periodMicros * (1 + (isFutile(partition) ? partition.ballots().repeats / REPEATS_PER_GAP : 0));
+    }
+
+    /**
+     * True if it has asked, and since then there has been no certificate, nor has a silent peer been heard again. A liar that
+     * comes and goes can bring the gap down to one period, and no further.
+     */
+    private boolean isFutile(Partition partition) {
+        Ballots.Ask own = partition.ballots().ownAsk;
+        return own != null && own.at() > Math.max(partition.timers.certifiedAt, peers.lastBackInTouchAt());
     }
 
     private void report(Partition partition) {
@@ -204,10 +254,11 @@ final class ViewChanges {
 
     private boolean isComplaining(Partition partition) {
         Ballots.Ask own = partition.ballots().ownAsk;
-        return own != null && own.blames() && context.since(own.at()) < 2 * periodMicros;
+        return own != null && own.blames() && context.since(own.at()) < 2 * gapMicros(partition);
     }
 
-    private long oldestLiveAsk() {
-        return context.now - ASK_LIFETIME_PERIODS * periodMicros;
+    /** While a partition stands still its asks stand too, however far apart they come. */
+    private long oldestLiveAsk(Partition partition) {
+        return Math.min(context.now - ASK_LIFETIME_PERIODS * periodMicros, partition.timers.certifiedAt);
     }
 }

@@ -10,7 +10,8 @@ class EscalationsTest {
 
     private long grantedAfterLatenessOf(int... leaders) {
         IntStream.of(leaders).forEach(escalations::onLate);
-        escalations.onTick();
+        escalations.onSweep();
+        escalations.onStep();
         return IntStream.range(0, 1000).filter(_ -> escalations.tryTake()).count();
     }
 

@@ -144,25 +144,33 @@ final class Intake {
         return true;
     }
 
+    /** A slice that was sent again has several tickets, and only one certificate. */
     void onCertified(SliceHeader slice) {
         Window.Ticket ticket = ticketOf(slice);
         if (ticket != null) {
             door.onCertified(ticket);
+            onDeclined(slice);
         }
     }
 
     /** The replica will not get the slice logged. */
     void onDeclined(SliceHeader slice) {
-        Window.Ticket ticket = ticketOf(slice);
-        if (ticket != null) {
+        for (Window.Ticket ticket; (ticket = ticketOf(slice)) != null; ) {
             ticket.window.release(ticket);
         }
+    }
+
+    boolean hasTickets() {
+        return !tickets.isEmpty();
     }
 
     void onReturned(Window.Ticket ticket) {
         slowAtMicros = isSlow(ticket) ? shard.nowMicros : slowAtMicros;
         tickets.remove(ticket);
         countInWindow(ticket, -ticket.costBytes);
+        if (tickets.isEmpty() && session.isClosed()) {
+            session.settleLater();
+        }
     }
 
     /** P5: a node without a quorum takes no publishes. */
@@ -173,7 +181,7 @@ final class Intake {
         dropWaiting();
     }
 
-    /** Its tickets stay in their windows, or a client could make room for itself by connecting again. */
+    /** Its tickets stay in their windows until their slices are certified, or a client could make room for itself by connecting again. */
     void dropWaiting() {
         if (!waiting.isEmpty()) {
             door.leave(this);

@@ -121,7 +121,14 @@ final class Publishing {
 
     void close() {
         intake.dropWaiting();
-        publishers.forEach(publisher -> shard.acknowledgements.remove(publisher, session));
-        publishers.clear();
+        stopListeningIfDone();
+    }
+
+    /** A closed connection goes on hearing of its slices until it has no tickets, or those would keep the window shut. */
+    void stopListeningIfDone() {
+        if (!intake.hasTickets()) {
+            publishers.forEach(publisher -> shard.acknowledgements.remove(publisher, session));
+            publishers.clear();
+        }
     }
 }

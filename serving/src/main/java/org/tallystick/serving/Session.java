@@ -143,6 +143,10 @@ public final class Session {
         link.setPaused(pauses);
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     boolean isWritable() {
         return !isClosed && !isOverrun && link.isWritable();
     }
@@ -191,6 +195,9 @@ public final class Session {
     void settle() {
         subscriptions.catchUp();
         isUnsettled = false;
+        if (isClosed) {
+            publishing.stopListeningIfDone();
+        }
         if (isOverrun) {
             drop("the client has stopped reading, and the node needs the memory");
         } else if (!isClosed) {

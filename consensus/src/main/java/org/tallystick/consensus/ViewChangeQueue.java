@@ -1,0 +1,135 @@
+package org.tallystick.consensus;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tallystick.ledger.governance.Catalog;
+
+/**
+ * Bounds the view changes that this replica starts. Thousands at once would all be slow, and each would be given up for the
+ * next before its view had started. Joining a change that others have started never waits here.
+ *
+ * <p>There is one queue for each member that is to lead, so a member that starts no views holds up only the changes to itself.
+ * The replica asks only for the changes at the front of a queue. Each leaves when its view has started, or after one timeout.
+ */
+final class ViewChangeQueue {
+    static final int UNDER_WAY_PER_LEADER = 64;
+
+    /**
+     * Governance goes first. Then come the partitions for which nothing has been asked in their present view, in an order
+     * that every replica shares, so that a quorum works on the same ones. A partition that has had its turn goes to the back,
+     * so changes that nobody joins cannot keep the others out.
+     */
+    private static final Comparator<Change> ORDER = (one, other) -> {
+        int order = Boolean.compare(other.isOfGovernance(), one.isOfGovernance());
+        order = order != 0 ? order : Long.compare(one.lastTurnAt, other.lastTurnAt);
+        order = order != 0 ? order : Long.compare(one.fromView, other.fromView);
+        return order != 0 ? order : Integer.compare(one.partition.id, other.partition.id);
+    };
+
+    interface Asker {
+        void ask(Partition partition, long view, boolean blames);
+    }
+
+    private static final class Change {
+        final Partition partition;
+        final long fromView;
+        final long view;
+        final boolean blames;
+        final long lastTurnAt;
+        long wantedAt;
+        /** True if it has been wanted since it was last asked for. */
+        boolean isDue;
+
+        long turnBeganAt = Context.NEVER;
+
+        Change(Partition partition, long view, boolean blames) {
+            Ballots.Ask own = partition.ballots().ownAsk;
+            this.partition = partition;
+            this.fromView = partition.view();
+            this.view = view;
+            this.blames = blames;
+            this.lastTurnAt = own == null ? Context.NEVER : own.at();
+        }
+
+        boolean isOfGovernance() {
+            return partition.id == Catalog.GOVERNANCE_PARTITION;
+        }
+    }
+
+    private final Context context;
+    private final Patience patience;
+    private final List<TreeSet<Change>> byLeader;
+    private final Map<Partition, Change> byPartition = new HashMap<>();
+
+    ViewChangeQueue(Context context, Patience patience) {
+        this.patience = patience;
+        this.context = context;
+        byLeader = Stream.generate(() -> new TreeSet<>(ORDER))
+                .limit(context.seat.size())
+                .toList();
+    }
+
+    /** Call it again for as long as the reason lasts. A partition waits for one change, and a plan does not displace a complaint. */
+    void want(Partition partition, long view, boolean blames) {
+        Change change = byPartition.get(partition);
+        if (change != null && change.blames && !blames && !isOver(change)) {
+            return;
+        }
+        if (change == null
+                || isOver(change)
+                || change.fromView != partition.view()
+                || change.view != view
+                || change.blames != blames) {
+            if (change != null) {
+                queueOf(change).remove(change);
+            }
+            change = new Change(partition, view, blames);
+            byPartition.put(partition, change);
+            queueOf(change).add(change);
+        }
+        change.wantedAt = context.now;
+        change.isDue = true;
+    }
+
+    /** Asks for the changes whose turn it is. */
+    void serve(Asker asker) {
+        for (int leader = 0; leader < byLeader.size() && !byPartition.isEmpty(); leader++) {
+            Iterator<Change> queue = byLeader.get(leader).iterator();
+            for (int underWay = 0; underWay < UNDER_WAY_PER_LEADER && queue.hasNext(); ) {
+                Change change = queue.next();
+                if (isOver(change)) {
+                    queue.remove();
+                    byPartition.remove(change.partition);
+                    continue;
+                }
+                underWay++;
+                change.turnBeganAt = change.turnBeganAt == Context.NEVER ? context.now : change.turnBeganAt;
+                if (change.isDue && change.partition.view() == change.fromView) {
+                    change.isDue = false;
+                    asker.ask(change.partition, change.view, change.blames);
+                }
+            }
+        }
+    }
+
+    /** A complaint that a certificate has answered, or that nobody has made again, must not depose a leader later on. */
+    private boolean isOver(Change change) {
+        Partition partition = change.partition;
+        long since = change.turnBeganAt == Context.NEVER ? change.wantedAt : change.turnBeganAt;
+        if (context.since(since) > 2 * patience.micros()) {
+            return true;
+        }
+        return partition.view() == change.fromView
+                ? change.blames && partition.timers.certifiedAt > change.wantedAt
+                : partition.isStarted() || partition.view() != change.view;
+    }
+
+    private TreeSet<Change> queueOf(Change change) {
+        return byLeader.get(change.partition.leaderOf(change.view));
+    }
+}
