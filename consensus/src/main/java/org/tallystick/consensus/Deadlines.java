@@ -155,7 +155,8 @@ final class Deadlines {
                     && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
-            if (!isLeaderDown && !peers.isQuiet(partition.leader())) {
+            // In an overload it is chance whose partitions time out first, and shunning that member would move all the rest.
+            if (!isLeaderDown && !peers.isQuiet(partition.leader()) && !escalations.isOverload()) {
                 partition.ballots().timedOutAt = context.now;
             }
             viewChanges.complain(partition);

@@ -29,6 +29,10 @@ final class Escalations {
         left = isOverload ? PER_STEP_IN_OVERLOAD : Integer.MAX_VALUE;
     }
 
+    boolean isOverload() {
+        return isOverload;
+    }
+
     void onLate(int leader) {
         lateLeaders.set(leader);
     }

@@ -17,6 +17,9 @@ final class Patience {
     /** The one under way, and one for each round of votes. */
     private static final int SYNCS_PER_SLICE = 4;
 
+    /** From the first ask to the new view's first certificate. */
+    private static final int ROUND_TRIPS_PER_VIEW_CHANGE = 3;
+
     private static final long LONGEST_SYNC_MICROS = 60_000_000;
     private static final long WINDOW_MICROS = 3_000_000;
 
@@ -36,6 +39,7 @@ final class Patience {
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
+    private long roundTrip;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
@@ -56,7 +60,7 @@ final class Patience {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
         // Capped, so that one outage does not make the replica patient for long after it.
-        long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
+        long since = Math.max(waitingSince, Math.max(partition.timers.leaderSince, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
         if (isTimedFromTheStart) {
@@ -67,6 +71,11 @@ final class Patience {
     /** With so many disks stalled there is no quorum, and no other leader would do better. */
     void onDisksStalled(long stalledMicros) {
         diskStall = Math.max(diskStall, Math.min(stalledMicros, LONGEST_SYNC_MICROS));
+    }
+
+    /** Heartbeats wait in the same queues as votes, so this shows a backlog even while nothing is certified. */
+    void onRoundTrip(long reachedByMoreThanFMicros) {
+        roundTrip = reachedByMoreThanFMicros;
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -106,7 +115,12 @@ final class Patience {
     }
 
     long micros() {
-        return micros;
+        return Math.max(micros, leastMicros());
+    }
+
+    /** Within this time no answer can be expected, so nothing is said again, and nobody is blamed. */
+    long leastMicros() {
+        return Math.max(context.tuning.minPatienceMicros(), ROUND_TRIPS_PER_VIEW_CHANGE * roundTrip);
     }
 
     /** The median leader's worst recent delay. */
@@ -115,11 +129,11 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        return partition.timers.backOff(micros);
+        return partition.timers.backOff(micros());
     }
 
     /** When every leader is slow, so are heartbeats. */
     long silenceMicros() {
-        return Math.max(context.tuning.silenceMicros(), micros);
+        return Math.max(context.tuning.silenceMicros(), micros());
     }
 }

@@ -17,7 +17,7 @@ final class Peer {
         long latest;
     }
 
-    private static final long MAX_ROUND_TRIP_MICROS = 1_000_000;
+    private static final long MAX_ROUND_TRIP_MICROS = 60_000_000;
 
     final int member;
 

@@ -195,6 +195,8 @@ final class Peers {
         updatedAt = context.now;
         patience.onDisksStalled(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
+        patience.onRoundTrip(
+                highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.roundTripMicros : 0));
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();

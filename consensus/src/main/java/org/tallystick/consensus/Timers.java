@@ -18,10 +18,10 @@ final class Timers {
 
     long certifiedAt = Context.NEVER;
 
-    /** The leaders in a row that have had their full time and certified nothing, since the timeout last doubled. */
+    /** The leaders in a row that have had their time and certified nothing. */
     private int failedLeaders;
 
-    private int doublings;
+    private int stretch = 1;
 
     private long hurriedFromView = -1;
     private long hurrySpentUntil = Context.NEVER;
@@ -29,21 +29,20 @@ final class Timers {
     /**
      * A planned change buys no time, or a leader could stall for ever by asking for one after another.
      *
-     * <p>The timeout doubles once f+1 leaders in a row have failed, since one of them was honest and the fault may be in the
-     * timeout. It has no ceiling. A leader that was given up early does not count, so only waiting makes a timeout long:
-     * it stays below the time for which the partition has already stood still.
+     * <p>Once more than f leaders in a row have failed, one was honest, and the fault may be in the timeout. So each further
+     * one gets one more timeout than the last, without a ceiling. Doubling would make the wait after an outage as long as
+     * the outage. A leader that was given up early does not count, so only waiting makes a timeout long.
      */
     void onNewView(Context context, boolean leaderFailed) {
         viewEnteredAt = context.now;
         if (!leaderFailed) {
             return;
         }
-        boolean hadFullTime = context.since(leaderSince) >= 2 * backOff(context.tuning.minPatienceMicros());
+        // Half of the timeout is enough, so that replicas whose timeouts differ a little still count the same leaders.
+        boolean hadTime = context.since(leaderSince) >= backOff(context.tuning.minPatienceMicros());
         leaderSince = context.now;
-        if (hadFullTime && ++failedLeaders > context.seat.maxFaulty()) {
-            failedLeaders = 0;
-            doublings++;
-        }
+        failedLeaders += hadTime ? 1 : 0;
+        stretch = 1 + Math.max(0, failedLeaders - context.seat.maxFaulty());
     }
 
     /** Whether this view may be renewed however new it is. A few in a row may, and then one now and again. */
@@ -61,13 +60,13 @@ final class Timers {
 
     void onCertificate(long now) {
         certifiedAt = now;
-        doublings = 0;
         unfinishedSince = Context.NEVER;
         failedLeaders = 0;
+        stretch = 1;
     }
 
     /** Every wait that can end a view must go through this, or it would be a ceiling on the time that a view may take. */
     long backOff(long micros) {
-        return micros << doublings;
+        return micros * stretch;
     }
 }

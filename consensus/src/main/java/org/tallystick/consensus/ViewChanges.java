@@ -22,7 +22,7 @@ final class ViewChanges {
     private final Peers peers;
     private final Detective detective;
     private final ViewChangeQueue queue;
-    private final long periodMicros;
+    private final Patience patience;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
@@ -32,13 +32,13 @@ final class ViewChanges {
         this.detective = detective;
         this.context = context;
         this.peers = peers;
-        this.periodMicros = context.tuning.minPatienceMicros();
+        this.patience = patience;
     }
 
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     void complain(Partition partition) {
         Ballots.Ask own = partition.ballots().ownAsk;
-        if (own == null || !own.blames() || context.since(own.at()) >= periodMicros) {
+        if (own == null || !own.blames() || context.since(own.at()) >= patience.leastMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
         }
@@ -114,7 +114,7 @@ final class ViewChanges {
     }
 
     private boolean isViewNew(Partition partition) {
-        return context.since(partition.timers.viewEnteredAt) < 2 * partition.timers.backOff(periodMicros);
+        return context.since(partition.timers.viewEnteredAt) < 2 * partition.timers.backOff(patience.leastMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -163,7 +163,7 @@ final class ViewChanges {
         long quietSince = Math.max(ballots.remindedAt, partition.timers.viewEnteredAt);
         if (partition.maySpeak()
                 && !mayBeReminder
-                && context.since(quietSince) >= 2 * periodMicros
+                && context.since(quietSince) >= 2 * patience.leastMicros()
                 && !isComplaining(partition)) {
             ballots.remindedAt = context.now;
             context.outbox.say(new Statement.AskView(partition.id, partition.view(), true));
@@ -226,7 +226,7 @@ final class ViewChanges {
 
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
-        return periodMicros * (1 + (isFutile(partition) ? partition.ballots().repeats / REPEATS_PER_GAP : 0));
+        return patience.leastMicros() * (1 + (isFutile(partition) ? partition.ballots().repeats / REPEATS_PER_GAP : 0));
     }
 
     /**
@@ -259,6 +259,6 @@ final class ViewChanges {
 
     /** While a partition stands still its asks stand too, however far apart they come. */
     private long oldestLiveAsk(Partition partition) {
-        return Math.min(context.now - ASK_LIFETIME_PERIODS * periodMicros, partition.timers.certifiedAt);
+        return Math.min(context.now - ASK_LIFETIME_PERIODS * patience.leastMicros(), partition.timers.certifiedAt);
     }
 }

@@ -202,6 +202,34 @@ class AdmissionTest {
     }
 
     @Test
+    void aClosedConnectionsSlicesKeepTheirRoomUntilTheyAreCertified() {
+        fillBulkWindow().hangUp();
+        List<Authentic> underWay = List.copyOf(node.submitted);
+        node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
+        assertThat(node.submitted).hasSize(underWay.size());
+
+        underWay.forEach(slice -> node.certify(slice.submission()));
+        node.runShard();
+
+        assertThat(node.submitted).hasSize(underWay.size() + 1);
+        assertThat(node.serving.shard(0).acknowledgements.sessionsOf(node.bank.publisher())).isEmpty();
+    }
+
+    @Test
+    void oneCertificateFreesTheRoomOfEveryCopyOfASlice() {
+        FakeClient impatient = node.connect(node.customs);
+        Submission slice = node.slice(node.customs, HEALTHY, 0, "release");
+        impatient.publish(slice);
+        impatient.publish(slice);
+        assertThat(node.submitted).hasSize(2);
+
+        node.certify(slice);
+        node.runShard();
+
+        assertThat(node.serving.shard(0).doors[0].isIdle()).isTrue();
+    }
+
+    @Test
     void whatWaitsIsBoundedAndIsForgottenWithItsConnection() {
         fillBulkWindow();
         Submission slice = node.slice(node.bank, node.bank.keys().signing(), 1, 0, List.of(new byte[Limits.MIB]));
@@ -243,13 +271,14 @@ class AdmissionTest {
         assertThat(late.refusals()).containsExactly(Refusal.UNAVAILABLE);
     }
 
-    private void fillBulkWindow() {
+    private FakeClient fillBulkWindow() {
         node.certifyRange(HEALTHY, 1, Limits.MIB);
         node.runShard();
         FakeClient client = node.connect(node.bank);
         for (int i = 0; i < DoorSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
             client.publish(bulk(node.bank, FROZEN, i));
         }
+        return client;
     }
 
     private Submission bulk(FakeNode.App app, int partition, long sequence) {

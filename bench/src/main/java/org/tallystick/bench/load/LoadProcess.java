@@ -164,11 +164,10 @@ public final class LoadProcess {
         usage.sample();
         for (long due = STATUS_MICROS; !clock.isOver(); due += STATUS_MICROS) {
             clock.sleepUntil(Math.min(due, clock.endMicros()));
-            clock.readSignals();
             if (due % 1_000_000 == 0 || clock.isOver()) {
                 seconds.add(usage.sample());
             }
-            writeStatus(share.size(), seen);
+            exchangeFiles(clock, seen);
             // Throws what made a driver fail.
             running.forEach(driver -> driver.getNow(null));
         }
@@ -176,6 +175,16 @@ public final class LoadProcess {
         // Closed first, so that the result is no older than the history.
         seen.close();
         return seen.result(clock, lateness(), seconds);
+    }
+
+    /** The clients may have taken every file for a moment. That belongs in the report, and must not end the run. */
+    private void exchangeFiles(RunClock clock, Observations seen) {
+        try {
+            clock.readSignals();
+            writeStatus(share.size(), seen);
+        } catch (IOException e) {
+            seen.error("load process " + process + " (if it is out of files, raise their limit or --load-processes)", e);
+        }
     }
 
     private List<String> lateness() {

@@ -11,7 +11,7 @@ import org.tallystick.bench.machine.ProcessUsage;
 final class OwnUsage {
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private Map<Long, Long> threadNanos = Map.of();
-    private double cpuSeconds;
+    private ProcessUsage latest = new ProcessUsage(0, 0, 0);
     private long sampledNanos;
 
     /** What was used since the last call. */
@@ -24,11 +24,12 @@ final class OwnUsage {
             nanosNow.put(thread, nanos);
             busiest = Math.max(busiest, nanos - threadNanos.getOrDefault(thread, nanos));
         }
-        ProcessUsage usage = ProcessUsage.of(ProcessHandle.current().pid()).orElseThrow();
+        // Clients that all change member at once can leave no file to read it with. The next reading makes up for it.
+        ProcessUsage usage = ProcessUsage.of(ProcessHandle.current().pid()).orElse(latest);
         var second = new LoadResult.Second(
-                usage.cpuSeconds() - cpuSeconds, busiest / Math.max(1e9, (double) (now - sampledNanos)), usage.rssMb());
+                usage.cpuSeconds() - latest.cpuSeconds(), busiest / Math.max(1e9, (double) (now - sampledNanos)), usage.rssMb());
         threadNanos = nanosNow;
-        cpuSeconds = usage.cpuSeconds();
+        latest = usage;
         sampledNanos = now;
         return second;
     }

@@ -8,6 +8,9 @@ final class Agenda {
     static final long MILLIS = 1_000;
     static final long SECONDS = 1_000_000;
 
+    /** An alarm that is later than this shows that the process was paused, or is short of CPU. */
+    static final long OWN_PAUSE_MICROS = 20 * MILLIS;
+
     private static final int NOT_SET = -1;
 
     /** A binary heap. Each alarm knows its place, as most are cancelled. */
@@ -17,6 +20,7 @@ final class Agenda {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(4);
     private long nowMicros;
     private long alarmsSet;
+    private long lateMicros;
 
     /** A timer that can be set again and again. It costs nothing while it is not set. */
     final class Alarm {
@@ -134,6 +138,11 @@ final class Agenda {
         return nowMicros;
     }
 
+    /** How far this thread has lately been behind. Whatever the members send waits as long to be read. */
+    long lateMicros() {
+        return lateMicros;
+    }
+
     void advanceTo(long monotonicMicros) {
         nowMicros = monotonicMicros;
     }
@@ -151,6 +160,7 @@ final class Agenda {
             } else {
                 Alarm due = alarms[0];
                 due.cancel();
+                lateMicros = Math.max(lateMicros / 2, due.overdueMicros() - OWN_PAUSE_MICROS);
                 due.task.run();
             }
         }

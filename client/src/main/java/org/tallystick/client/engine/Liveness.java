@@ -10,7 +10,6 @@ import org.tallystick.ledger.wire.ToNode;
  * an outage or overload that is every client at once, so pings get rarer as they get slower or stay fruitless.
  */
 final class Liveness {
-    private static final long OWN_PAUSE_MICROS = 20 * Agenda.MILLIS;
     /** Long, because the client leaves as soon as another member answers, and until then this link is its best hope. */
     private static final long DEAD_MICROS = 30 * Agenda.SECONDS;
 
@@ -110,7 +109,7 @@ final class Liveness {
             return;
         }
         if (link.equals(pinged) && link.silenceMicros() > context.now() - pingedAtMicros) {
-            if (overdueMicros > OWN_PAUSE_MICROS) {
+            if (overdueMicros > Agenda.OWN_PAUSE_MICROS) {
                 // The answer may be waiting to be read: time that this process lost is not the member's.
                 pingedAtMicros += overdueMicros;
             }

@@ -22,6 +22,12 @@ final class MemberSearch {
     /** After an outage all clients connect and resend at once. One that gave up on a busy member would add to that. */
     private static final int PATIENCE_FACTOR_AFTER_OUTAGE = 4;
 
+    /**
+     * To a client that is short of CPU every member seems slow, and handshakes would take the little that it has. So it
+     * allows this many of its own late turns for an answer to be read, before it leaves a member or tries another.
+     */
+    private static final int TIMES_OWN_LATENESS = 16;
+
     private static final long CALM_MICROS = 15 * Agenda.SECONDS;
 
     private final Context context;
@@ -49,18 +55,26 @@ final class MemberSearch {
     /** Takes the next step, if one is needed and due. */
     void proceed() {
         trying.removeIf(Link::isClosed);
-        if (!route.isUnsatisfied() || !route.isWaitedOn() || adoptSideLink()) {
+        if (!route.isUnsatisfied() || !route.isWaitedOn()) {
+            return;
+        }
+        long ownDelayMicros = TIMES_OWN_LATENESS * context.agenda.lateMicros();
+        if (route.isSuspectedForLessThan(ownDelayMicros)) {
+            nextTry.setIn(context.agenda.lateMicros());
+            return;
+        }
+        if (adoptSideLink()) {
             return;
         }
         if (context.now() - triedAtMicros > CALM_MICROS) {
             tries = 0;
         }
-        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros());
+        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros() + ownDelayMicros);
         if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
             nextTry.setIn(triedAtMicros + waitMicros - context.now());
             return;
         }
-        if (trying.size() > context.maxFaulty()) {
+        if (trying.size() >= maxOpenTries()) {
             // Each ends by itself, with an answer or a timeout.
             return;
         }
@@ -68,6 +82,14 @@ final class MemberSearch {
             connectPatience.ranOut();
         }
         tryNext();
+    }
+
+    /**
+     * Enough to get past f silent members. But if all are slow to answer, the handshakes of thousands of clients are what
+     * keeps them so. A client that still has a connection then tries one member at a time.
+     */
+    private int maxOpenTries() {
+        return isTroubleEverywhere() && route.current() != null ? 1 : context.maxFaulty() + 1;
     }
 
     /** Members may freeze together, so a client that is leaving one does not wait long for the next f - 1. */

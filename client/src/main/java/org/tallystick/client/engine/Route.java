@@ -42,6 +42,7 @@ final class Route {
     private List<Traffic> users = List.of();
     private @Nullable Link current;
     private @Nullable Suspicion suspicion;
+    private long suspectedAtMicros;
 
     Route(Context context, int group, Reputations reputations) {
         this.context = context;
@@ -155,6 +156,7 @@ final class Route {
             return false;
         }
         suspicion = new Suspicion(accuser, reason, detail);
+        suspectedAtMicros = context.now();
         if (context.options.homeOnly()) {
             report(current.member, reason, detail);
         }
@@ -166,6 +168,10 @@ final class Route {
         if (suspicion != null && suspicion.accuser.equals(accuser)) {
             suspicion = null;
         }
+    }
+
+    boolean isSuspectedForLessThan(long micros) {
+        return suspicion != null && context.now() - suspectedAtMicros < micros;
     }
 
     int patienceFactor() {

@@ -112,6 +112,47 @@ class ChangingMemberTest {
     }
 
     @Test
+    void aClientThatIsShortOfCpuDoesNotTakeItsOwnDelayForTheMembers() {
+        PublisherEngine publisher = connectedPublisher();
+        for (int i = 0; i < 5; i++) {
+            var sent = publisher.send(text("trade " + i));
+            while (!sent.isDone()) {
+                exchange.starveClientsFor(1_500);
+            }
+        }
+
+        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+    }
+
+    @Test
+    void aClientThatIsShortOfCpuStillLeavesAFrozenMember() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.home().isFrozen = true;
+        var sent = publisher.send(text("second"));
+        for (int i = 0; i < 50; i++) {
+            exchange.starveClientsFor(200);
+        }
+
+        assertThat(sent).isCompleted();
+    }
+
+    @Test
+    void whenNoMemberAnswersAClientThatIsStillConnectedComesToTryOneAtATime() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.nodes.forEach(node -> node.isFrozen = true);
+        var second = publisher.send(text("second"));
+        exchange.runFor(14_000);
+
+        for (int i = 0; i < 15; i++) {
+            exchange.runFor(1_000);
+            assertThat(exchange.nodes.stream().mapToInt(node -> node.sessions.size()).sum()).isBetween(1, 2);
+        }
+
+        exchange.nodes.forEach(node -> node.isFrozen = false);
+        exchange.await(second);
+    }
+
+    @Test
     void aPublisherLeavesAMemberThatCensorsOnePartition() {
         PublisherEngine publisher = connectedPublisher();
         exchange.home().answersInstead = slice -> slice.header().partition() == FIRST_ID ? new ToClient.Pong(0) : null;

@@ -252,6 +252,18 @@ final class ScriptedExchange {
         run(() -> false, nowMicros + millis * Agenda.MILLIS);
     }
 
+    /** The clients' thread gets one turn, and then none for so long. What the members send meanwhile waits. */
+    void starveClientsFor(long millis) {
+        nowMicros += millis * Agenda.MILLIS;
+        for (App app : apps) {
+            app.engine.setTime(nowMicros, wallMillis());
+            app.engine.finishTurn();
+        }
+        while (!events.isEmpty() && events.element().atMicros <= nowMicros) {
+            events.remove().task.run();
+        }
+    }
+
     /** Returns how many milliseconds it took. */
     long runUntil(BooleanSupplier condition) {
         long startMicros = nowMicros;

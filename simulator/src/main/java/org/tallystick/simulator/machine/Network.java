@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -43,9 +44,11 @@ public final class Network {
     private final List<Blockage> blockages = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
     private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
+    private final Map<Machine, Long> busyUntilMicros = new HashMap<>();
     private final List<BiConsumer<Machine, PeerMessage>> taps = new ArrayList<>();
     private Weather weather = Weather.FAIR;
     private long latencyMicros = 500;
+    private ToLongFunction<PeerMessage> microsToTakeIn = _ -> 0;
 
     Network(World world, Chronicle chronicle, Auditor auditor) {
         this.world = world;
@@ -93,6 +96,11 @@ public final class Network {
         return () -> delays.remove(delay);
     }
 
+    /** From now on each machine takes in one message at a time, and needs so long for it. The others wait their turn. */
+    public void slowDownReceivers(ToLongFunction<PeerMessage> micros) {
+        microsToTakeIn = micros;
+    }
+
     /** Shows every message and its sender to the listener, whether or not it arrives. */
     public void tap(BiConsumer<Machine, PeerMessage> listener) {
         taps.add(listener);
@@ -126,13 +134,24 @@ public final class Network {
             if (members.contains(to.member())) {
                 from.costs().onSent(to, bytes.length);
                 Badge badge = from.badge();
-                Runnable arrival = () -> to.receive(from, badge, message);
+                Runnable arrival = () -> takeIn(to, message, () -> to.receive(from, badge, message));
                 carry(from, to, message, arrival);
                 if (befalls(weather.duplication, Fault.MESSAGE_DUPLICATED)) {
                     world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message, arrival));
                 }
             }
         }
+    }
+
+    private void takeIn(Machine to, PeerMessage message, Runnable receive) {
+        long micros = microsToTakeIn.applyAsLong(message);
+        if (micros == 0) {
+            receive.run();
+            return;
+        }
+        long doneAt = Math.max(world.nowMicros(), busyUntilMicros.getOrDefault(to, 0L)) + micros;
+        busyUntilMicros.put(to, doneAt);
+        world.after(doneAt - world.nowMicros(), receive);
     }
 
     /** Between a node of this group and one of its parent group, in either direction. */

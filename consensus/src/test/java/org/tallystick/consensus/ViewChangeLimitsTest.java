@@ -1,0 +1,372 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.roster.Succession;
+
+/** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */
+class ViewChangeLimitsTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int LEADER = 2;
+    private static final int PARTITION = 2;
+    private static final int HOME = 3;
+    /** So many that each other member is to take over 100 of the leader's. */
+    private static final int MANY = MEMBERS * (MEMBERS - 1) * 100;
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+    private final MemoryGroup.Host home = group.hosts.get(HOME);
+
+    private void publishTo(List<Integer> partitions) {
+        group.submit(HOME, 0, 0, partitions, new byte[1]);
+    }
+
+    private static List<Integer> ledBy(int member) {
+        return IntStream.rangeClosed(1, MANY)
+                .filter(partition -> Succession.leader(partition, 0, MEMBERS) == member)
+                .boxed()
+                .toList();
+    }
+
+    private void loseEverywhere(Predicate<PeerMessage> which) {
+        group.hosts.forEach(host -> host.sends = which.negate());
+    }
+
+    /** The home's asks from now on. No peer gets them, so nobody joins. */
+    private List<Statement.AskView> unheardAsks() {
+        var asks = new ArrayList<Statement.AskView>();
+        var seen = new ArrayList<Envelope>();
+        home.sends = message -> {
+            if (message instanceof Envelope envelope && !seen.contains(envelope)) {
+                seen.add(envelope);
+                envelope.statements().stream()
+                        .filter(Statement.AskView.class::isInstance)
+                        .forEach(ask -> asks.add((Statement.AskView) ask));
+            }
+            return !(message instanceof Envelope || message instanceof Relay);
+        };
+        return asks;
+    }
+
+    private static Map<Integer, Long> countByNextLeader(List<Statement.AskView> asks) {
+        return asks.stream()
+                .distinct()
+                .collect(Collectors.groupingBy(
+                        ask -> Succession.leader(ask.partition(), ask.view(), MEMBERS), Collectors.counting()));
+    }
+
+    private void stopTheLeader() {
+        leader.isUp = false;
+        group.runFor(2 * SECOND);
+    }
+
+    private void blame(long view, int... members) {
+        for (int member : members) {
+            group.hosts.get(member).lie(new Statement.AskView(PARTITION, view, true));
+        }
+    }
+
+    private long view() {
+        return home.replica.views().getOrDefault(PARTITION, 0L);
+    }
+
+    @Test
+    void aReplicaStartsOnlySoManyChangesToEachLeaderAndThenTheRestHaveTheirTurn() {
+        group.createPartitions(MANY);
+        stopTheLeader();
+        List<Statement.AskView> asks = unheardAsks();
+
+        publishTo(ledBy(LEADER));
+        group.runFor(SECOND / 2);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(64L);
+
+        group.runFor(3 * SECOND);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(100L);
+    }
+
+    @Test
+    void aReplicaJoinsAnyNumberOfChangesThatMoreThanFAskFor() {
+        group.createPartitions(MANY);
+        List<Statement.AskView> asks = unheardAsks();
+        loseEverywhereButAtHome(Envelope.class);
+
+        for (int partition : ledBy(LEADER)) {
+            for (int member : List.of(4, 5, 6)) {
+                group.hosts.get(member).deliver(HOME, signed(member, new Statement.AskView(partition, 1, true)));
+            }
+        }
+        group.runFor(SECOND / 10);
+
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(100L);
+    }
+
+    private void loseEverywhereButAtHome(Class<? extends PeerMessage> kind) {
+        Predicate<PeerMessage> atHome = home.sends;
+        loseEverywhere(kind::isInstance);
+        home.sends = atHome;
+    }
+
+    private Envelope signed(int member, Statement statement) {
+        return Envelope.sign(group.roster, 0, member, group.signingKeyOf(member), List.of(statement));
+    }
+
+    @Test
+    void aMemberThatStartsNoViewsHoldsUpNoChangeToAnother() {
+        int idler = 5;
+        group.createPartitions(MANY);
+        stopTheLeader();
+        group.hosts.get(idler).sends = message -> !(message instanceof NewViews || message instanceof Proposal);
+
+        publishTo(ledBy(LEADER));
+        group.runFor(SECOND / 2);
+
+        assertThat(ledBy(LEADER))
+                .allMatch(partition ->
+                        home.height(partition) == (Succession.leader(partition, 1, MEMBERS) == idler ? 0 : 1));
+        group.runUntil(() -> ledBy(LEADER).stream().allMatch(partition -> home.height(partition) == 1));
+    }
+
+    @Test
+    void governanceGoesAheadOfPartitionsThatHaveWaitedLonger() {
+        group.createPartitions(MANY);
+        group.hosts.getFirst().isUp = false;
+        group.runFor(2 * SECOND);
+        List<Statement.AskView> asks = unheardAsks();
+        group.submit(HOME, 0, 1, List.of(0), new CreateTopic("another", 1).encode());
+        group.runFor(2 * SECOND);
+
+        publishTo(ledBy(0));
+        asks.clear();
+        group.runFor(SECOND * 11 / 10);
+
+        assertThat(asks).anyMatch(ask -> ask.partition() == 0);
+    }
+
+    @Test
+    void aComplaintThatHasWaitedItsTurnIsDroppedIfTheLeaderHasDeliveredMeanwhile() {
+        group.createPartitions(MANY);
+        group.runFor(2 * SECOND);
+        List<Statement.AskView> asks = unheardAsks();
+        Predicate<PeerMessage> recorded = home.sends;
+        home.sends = message -> recorded.test(message) || message instanceof Relay;
+        leader.holdsBackUntil = group.now + SECOND * 13 / 10;
+        group.hosts.stream()
+                .filter(host -> !host.equals(home) && !host.equals(leader))
+                .forEach(host -> host.sends = message -> !(message instanceof Envelope envelope
+                        && envelope.statements().stream().anyMatch(Statement.AskView.class::isInstance)));
+
+        publishTo(ledBy(LEADER));
+        group.runFor(5 * SECOND);
+
+        assertThat(ledBy(LEADER)).allMatch(partition -> home.height(partition) == 1);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).allMatch(count -> count < 100);
+    }
+
+    @Test
+    void timersLookAtOnlySoManyPartitionsInOneTick() {
+        group.createPartitions(MANY);
+        var resentByTime = new HashMap<Long, Integer>();
+        home.sends = message -> !(message instanceof Relay);
+        publishTo(ledBy(LEADER));
+        group.runFor(SECOND / 10);
+        home.sends = message -> {
+            if (message instanceof Relay relay && !relay.isLate()) {
+                resentByTime.merge(group.now, relay.submissions().size(), Integer::sum);
+            }
+            return !(message instanceof Relay);
+        };
+
+        group.runFor(SECOND * 7 / 10);
+
+        assertThat(resentByTime.values()).allMatch(count -> count <= 128);
+        assertThat(resentByTime.values().stream().mapToInt(count -> count).sum()).isEqualTo(600);
+    }
+
+    @Test
+    void futileAsksGrowRarerUntilASilentPeerIsHeardAgain() {
+        group.createPartitions(MEMBERS);
+        stopTheLeader();
+        List<Statement.AskView> asks = unheardAsks();
+        publishTo(List.of(PARTITION));
+        group.runFor(50 * SECOND);
+        assertThat(asks).hasSizeBetween(10, 35);
+
+        int before = asks.size();
+        group.runUntil(() -> asks.size() > before);
+        MemoryGroup.Host absentee = group.hosts.get(6);
+        absentee.holdsBackUntil = group.now + 5 * SECOND / 2;
+        group.runFor(5 * SECOND / 2);
+        asks.clear();
+        group.runFor(2 * SECOND);
+
+        assertThat(asks).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void asksThatComeFarApartAddUpWhileThePartitionStandsStill() {
+        group.createPartitions(MEMBERS);
+        blame(1, 4, 5);
+        group.runFor(20 * SECOND);
+
+        blame(1, 6);
+        group.runFor(SECOND);
+
+        assertThat(view()).isEqualTo(1);
+    }
+
+    @Test
+    void asksAboutSeparateHiccupsDoNotAddUp() {
+        group.createPartitions(MEMBERS);
+        blame(1, 4, 5);
+        group.runFor(SECOND);
+        publishTo(List.of(PARTITION));
+        group.runFor(20 * SECOND);
+
+        blame(1, 6);
+        group.runFor(SECOND);
+
+        assertThat(view()).isZero();
+    }
+
+    @Test
+    void leadersThatAreGivenUpEarlyDoNotLengthenTheTimeout() {
+        group.createPartitions(MEMBERS);
+        loseEverywhere(Proposal.class::isInstance);
+        publishTo(List.of(PARTITION));
+        for (int view = 1; view <= 30; view++) {
+            // Two liars need only one honest member that misses the leader for a moment.
+            blame(view, 4, 5, 6);
+            group.runFor(SECOND / 10);
+        }
+        assertThat(view()).isEqualTo(30);
+
+        loseEverywhere(_ -> false);
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(3 * SECOND);
+    }
+
+    @Test
+    void aLiarThatPretendsToRejoinCannotEndEachViewBeforeItStarts() {
+        group.createPartitions(MEMBERS);
+        var boot = new AtomicLong();
+        var starts = new LinkedHashMap<PeerMessage, Runnable>();
+        for (MemoryGroup.Host host : group.hosts) {
+            host.sends = message -> {
+                if (message instanceof Heartbeat heartbeat && host.equals(leader)) {
+                    boot.set(heartbeat.boot());
+                }
+                if (message instanceof NewViews) {
+                    long dueAt = group.now + 3 * SECOND;
+                    starts.putIfAbsent(message, () -> deliverIfDue(host, message, dueAt));
+                }
+                return !(message instanceof NewViews);
+            };
+        }
+        // It ends by calling itself unfit, as a member must if its wish to rejoin is to be heeded.
+        leader.replica.leave();
+        group.runFor(6 * SECOND);
+        int partition = PARTITION + 1;
+        Runnable pretend = () -> {
+            leader.broadcast(new Rejoin(boot.get(), List.of(partition)));
+            group.runFor(SECOND / 10);
+            List.copyOf(starts.values()).forEach(Runnable::run);
+        };
+        IntStream.range(0, 10).forEach(_ -> pretend.run());
+
+        publishTo(List.of(partition));
+        for (int i = 0; i < 600 && home.height(partition) == 0; i++) {
+            pretend.run();
+        }
+
+        assertThat(home.height(partition)).isEqualTo(1);
+        assertThat(home.replica.views().get(partition)).isGreaterThan(MEMBERS);
+    }
+
+    private void deliverIfDue(MemoryGroup.Host sender, PeerMessage message, long dueAt) {
+        for (int member = 0; member < MEMBERS && group.now >= dueAt && group.now < dueAt + SECOND / 10; member++) {
+            if (!group.hosts.get(member).equals(sender)) {
+                sender.deliver(member, message);
+            }
+        }
+    }
+
+    @Test
+    void fLiarsCannotMakeTheOthersPatientByAnsweringLate() {
+        group.createPartitions(MEMBERS);
+        var late = new ArrayDeque<Runnable>();
+        for (MemoryGroup.Host liar : List.of(leader, group.hosts.get(6))) {
+            liar.sends = message -> {
+                long dueAt = group.now + 10 * SECOND;
+                if (message instanceof Heartbeat) {
+                    late.add(() -> deliverIfDue(liar, message, dueAt));
+                }
+                return false;
+            };
+        }
+        Runnable step = () -> {
+            group.runFor(SECOND / 10);
+            List.copyOf(late).forEach(Runnable::run);
+        };
+        IntStream.range(0, 300).forEach(_ -> step.run());
+        assertThat(home.replica.status().alive()).containsOnly(true);
+
+        publishTo(List.of(PARTITION));
+        IntStream.range(0, 30).forEach(_ -> step.run());
+
+        assertThat(home.height(PARTITION)).isEqualTo(1);
+    }
+
+    @Test
+    void fLyingLeadersInARowGetNoMoreTimeThanTheFirst() {
+        group.createPartitions(MEMBERS);
+        for (int view = 0; view < 2; view++) {
+            group.hosts.get(Succession.leader(PARTITION, view, MEMBERS)).sends =
+                    message -> !(message instanceof Proposal);
+        }
+        publishTo(List.of(PARTITION));
+
+        group.runUntil(() -> view() == 1);
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(SECOND * 12 / 10);
+    }
+
+    @Test
+    void aLongOutageIsFollowedByAShorterWaitAndOneCertificateRestoresTheTimeout() {
+        group.createPartitions(MEMBERS);
+        loseEverywhere(Proposal.class::isInstance);
+        publishTo(List.of(PARTITION));
+        IntStream.range(0, 4).forEach(_ -> group.runFor(50 * SECOND));
+        long view = view();
+        group.runUntil(() -> view() > view);
+        group.runFor(SECOND / 10);
+
+        loseEverywhere(_ -> false);
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(25 * SECOND);
+
+        group.hosts.get(Succession.leader(PARTITION, view(), MEMBERS)).sends =
+                message -> !(message instanceof Proposal);
+        group.submit(HOME, 0, 1, List.of(PARTITION), new byte[1]);
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 2)).isLessThan(3 * SECOND);
+    }
+}

@@ -1,0 +1,98 @@
+package org.tallystick.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.world.Milestone;
+
+/** P8 when views are slow to start: no wait has a ceiling, and view changes do not feed themselves. */
+class SlowViewsTest extends Story {
+    private static final long LONG_ENOUGH = 600 * SECOND;
+
+    private void viewsTakeToStart(long micros) {
+        exchange.network().delay(micros, (_, _, message) -> message instanceof NewViews);
+    }
+
+    private void assertAcknowledgedInTheEnd(Publication publication) {
+        assertThat(exchange.reaches(publication::isAcknowledged, LONG_ENOUGH)).isTrue();
+    }
+
+    /** Its one partition is led by the south port. */
+    private Topic topicWithACheckpointToCome() {
+        Topic brief = topicOf("brief", 1, new Retention(16_000, Retention.UNLIMITED));
+        exchange.runUntil(desk.publish(brief, 0, "old", 10)::isAcknowledged);
+        assertThat(endsInACheckpoint(brief)).isFalse();
+        return brief;
+    }
+
+    private boolean endsInACheckpoint(Topic topic) {
+        return exchange.stage().chronicle().log(topic.partitionId(0)).getLast().checkpoint() != null;
+    }
+
+    @Test
+    void theTimeoutGrowsUntilAViewCanStart() {
+        viewsTakeToStart(25 * SECOND);
+        member(NORTH_PORT).cutPower();
+
+        assertAcknowledgedInTheEnd(publish("release"));
+    }
+
+    @Test
+    void aLeaderIsGivenLongerForACheckpointUntilItsViewCanStart() {
+        Topic brief = topicWithACheckpointToCome();
+        viewsTakeToStart(20 * SECOND);
+        member(SOUTH_PORT).cutPower();
+
+        assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
+                .isTrue();
+    }
+
+    /** Every checkpoint arrives too late for its date to be accepted, and the view in which it is proposed is then stuck. */
+    @Test
+    void checkpointsThatAreAllRefusedDoNotKeepRecordsOut() {
+        Topic brief = topicWithACheckpointToCome();
+        exchange.network().delay(4 * SECOND, (_, _, _) -> true);
+        exchange.runFor(20 * SECOND);
+
+        assertAcknowledgedInTheEnd(desk.publish(brief, 0, "new", 10));
+        assertHappened(Milestone.VIEW_CHANGE);
+    }
+
+    @Test
+    void slowNodesWithThousandsOfBusyPartitionsGetOverAPowerCut() {
+        Topic wide = topicOf("wide", 2_100);
+        List<PublisherApp> desks = IntStream.range(0, 70)
+                .mapToObj(i -> exchange.publisherAt(i % 7, true))
+                .toList();
+        exchange.cutPowerEverywhere();
+        exchange.network().slowDownReceivers(SlowViewsTest::microsToTakeIn);
+        exchange.startAll();
+        long startedAt = nowMicros();
+
+        for (int i = 0; i < wide.partitionCount(); i++) {
+            desks.get(i % desks.size()).publish(wide, i, "trade " + i, 10);
+        }
+        exchange.runUntilAppsAreDone();
+
+        assertThat(nowMicros() - startedAt).as("twice what the messages cost").isLessThan(30 * SECOND);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("about one for each partition").isBetween(2_100L, 2_300L);
+    }
+
+    /** A cold node on a fraction of a core. */
+    private static long microsToTakeIn(PeerMessage message) {
+        return switch (message) {
+            case Envelope envelope -> 400L * envelope.statements().size();
+            case NewViews starts -> 2_000L * starts.views().size();
+            default -> 100;
+        };
+    }
+}
