@@ -17,7 +17,7 @@ import org.tallystick.ledger.governance.Catalog;
  * The replica asks only for the changes at the front of a queue. Each leaves when its view has started, or after one timeout.
  */
 final class ViewChangeQueue {
-    static final int UNDER_WAY_PER_LEADER = 64;
+    static final int UNDER_WAY_PER_LEADER = 128;
 
     /**
      * Governance goes first. Then come the partitions for which nothing has been asked in their present view, in an order
@@ -66,6 +66,8 @@ final class ViewChangeQueue {
     private final List<TreeSet<Change>> byLeader;
     private final Map<Partition, Change> byPartition = new HashMap<>();
 
+    private boolean isServiceDue;
+
     ViewChangeQueue(Context context, Patience patience) {
         this.patience = patience;
         this.context = context;
@@ -91,13 +93,22 @@ final class ViewChangeQueue {
             change = new Change(partition, view, blames);
             byPartition.put(partition, change);
             queueOf(change).add(change);
+            isServiceDue = true;
         }
         change.wantedAt = context.now;
         change.isDue = true;
     }
 
-    /** Asks for the changes whose turn it is. */
-    void serve(Asker asker) {
+    void onTick() {
+        isServiceDue = true;
+    }
+
+    /** Asks for the changes whose turn it is. A new change is served in the turn that brings it, and the rest at each tick. */
+    void serveIfDue(Asker asker) {
+        if (!isServiceDue) {
+            return;
+        }
+        isServiceDue = false;
         for (int leader = 0; leader < byLeader.size() && !byPartition.isEmpty(); leader++) {
             Iterator<Change> queue = byLeader.get(leader).iterator();
             for (int underWay = 0; underWay < UNDER_WAY_PER_LEADER && queue.hasNext(); ) {

@@ -52,7 +52,7 @@ final class ViewChanges {
 
     /** Call once a turn. */
     void startWanted() {
-        queue.serve(this::start);
+        queue.serveIfDue(this::start);
     }
 
     /** If the present view has not started here, this replica's report or the leader's answer may have been lost. */
@@ -68,6 +68,7 @@ final class ViewChanges {
 
     /** Others may have given up on a leader a moment before this replica does. It joins them now. */
     void tick(List<Partition> partitions) {
+        queue.onTick();
         long newlyUnfit = peers.unfit() & ~unfit;
         unfit = peers.unfit();
         for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {

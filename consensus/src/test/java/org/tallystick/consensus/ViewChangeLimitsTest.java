@@ -31,8 +31,8 @@ class ViewChangeLimitsTest {
     private static final int LEADER = 2;
     private static final int PARTITION = 2;
     private static final int HOME = 3;
-    /** So many that each other member is to take over 100 of the leader's. */
-    private static final int MANY = MEMBERS * (MEMBERS - 1) * 100;
+    /** So many that each other member is to take over 200 of the leader's. */
+    private static final int MANY = MEMBERS * (MEMBERS - 1) * 200;
 
     private final MemoryGroup group = new MemoryGroup(MEMBERS);
     private final MemoryGroup.Host leader = group.hosts.get(LEADER);
@@ -99,10 +99,10 @@ class ViewChangeLimitsTest {
 
         publishTo(ledBy(LEADER));
         group.runFor(SECOND / 2);
-        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(64L);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(128L);
 
         group.runFor(3 * SECOND);
-        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(100L);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(200L);
     }
 
     @Test
@@ -118,7 +118,7 @@ class ViewChangeLimitsTest {
         }
         group.runFor(SECOND / 10);
 
-        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(100L);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(200L);
     }
 
     private void loseEverywhereButAtHome(Class<? extends PeerMessage> kind) {
@@ -180,7 +180,20 @@ class ViewChangeLimitsTest {
         group.runFor(5 * SECOND);
 
         assertThat(ledBy(LEADER)).allMatch(partition -> home.height(partition) == 1);
-        assertThat(countByNextLeader(asks).values()).hasSize(6).allMatch(count -> count < 100);
+        assertThat(countByNextLeader(asks).values()).hasSize(6).allMatch(count -> count < 200);
+    }
+
+    @Test
+    void whenMoreThanFLeadersAreLateNoneIsShunnedForTimingOutFirst() {
+        group.createPartitions(MANY);
+        loseEverywhere(Proposal.class::isInstance);
+
+        publishTo(List.of(4, 5, 6));
+        publishTo(ledBy(LEADER).subList(0, 20));
+        group.runFor(2 * SECOND);
+
+        assertThat(view()).isPositive();
+        assertThat(home.replica.conduct(LEADER).isShunned()).isFalse();
     }
 
     @Test
@@ -197,10 +210,10 @@ class ViewChangeLimitsTest {
             return !(message instanceof Relay);
         };
 
-        group.runFor(SECOND * 7 / 10);
+        group.runFor(SECOND * 8 / 10);
 
         assertThat(resentByTime.values()).allMatch(count -> count <= 128);
-        assertThat(resentByTime.values().stream().mapToInt(count -> count).sum()).isEqualTo(600);
+        assertThat(resentByTime.values().stream().mapToInt(count -> count).sum()).isEqualTo(1_200);
     }
 
     @Test
