@@ -155,8 +155,7 @@ final class Deadlines {
                     && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
-            // In an overload it is chance whose partitions time out first, and shunning that member would move all the rest.
-            if (!isLeaderDown && !peers.isQuiet(partition.leader()) && !escalations.isOverload()) {
+            if (!isLeaderDown && !peers.isQuiet(partition.leader())) {
                 partition.ballots().timedOutAt = context.now;
             }
             viewChanges.complain(partition);

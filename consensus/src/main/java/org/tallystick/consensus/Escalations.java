@@ -29,10 +29,6 @@ final class Escalations {
         left = isOverload ? PER_STEP_IN_OVERLOAD : Integer.MAX_VALUE;
     }
 
-    boolean isOverload() {
-        return isOverload;
-    }
-
     void onLate(int leader) {
         lateLeaders.set(leader);
     }

@@ -40,6 +40,7 @@ final class Patience {
     private long micros;
     private long slowness;
     private long roundTrip;
+    private long renewalsQueuedAt = Context.NEVER;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
@@ -60,7 +61,7 @@ final class Patience {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
         // Capped, so that one outage does not make the replica patient for long after it.
-        long since = Math.max(waitingSince, Math.max(partition.timers.leaderSince, context.currentSince));
+        long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
         if (isTimedFromTheStart) {
@@ -76,6 +77,14 @@ final class Patience {
     /** Heartbeats wait in the same queues as votes, so this shows a backlog even while nothing is certified. */
     void onRoundTrip(long reachedByMoreThanFMicros) {
         roundTrip = reachedByMoreThanFMicros;
+    }
+
+    /**
+     * This replica has more views to renew than it may start at once, as after a power cut. The other leaders then probably
+     * have as many, and replacing them would only add to the work. So they get the most patience that measuring could give.
+     */
+    void onRenewalsQueued() {
+        renewalsQueuedAt = context.now;
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -129,7 +138,9 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        return partition.timers.backOff(micros());
+        boolean isRenewing = context.since(renewalsQueuedAt) < 2 * WINDOW_MICROS;
+        long least = isRenewing ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
+        return partition.timers.backOff(Math.max(micros(), least));
     }
 
     /** When every leader is slow, so are heartbeats. */

@@ -90,6 +90,9 @@ final class ViewChanges {
     /** Asks for the next view that has the same leader. */
     void renew(Partition partition) {
         plan(partition, partition.view() + context.seat.size());
+        if (partition.needsRenewal() && queue.isBackedUp(context.self())) {
+            patience.onRenewalsQueued();
+        }
     }
 
     /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */

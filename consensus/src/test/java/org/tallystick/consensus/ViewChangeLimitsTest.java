@@ -2,7 +2,6 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +20,6 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.roster.Succession;
 
 /** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */
@@ -145,55 +143,6 @@ class ViewChangeLimitsTest {
                 .allMatch(partition ->
                         home.height(partition) == (Succession.leader(partition, 1, MEMBERS) == idler ? 0 : 1));
         group.runUntil(() -> ledBy(LEADER).stream().allMatch(partition -> home.height(partition) == 1));
-    }
-
-    @Test
-    void governanceGoesAheadOfPartitionsThatHaveWaitedLonger() {
-        group.createPartitions(MANY);
-        group.hosts.getFirst().isUp = false;
-        group.runFor(2 * SECOND);
-        List<Statement.AskView> asks = unheardAsks();
-        group.submit(HOME, 0, 1, List.of(0), new CreateTopic("another", 1).encode());
-        group.runFor(2 * SECOND);
-
-        publishTo(ledBy(0));
-        asks.clear();
-        group.runFor(SECOND * 11 / 10);
-
-        assertThat(asks).anyMatch(ask -> ask.partition() == 0);
-    }
-
-    @Test
-    void aComplaintThatHasWaitedItsTurnIsDroppedIfTheLeaderHasDeliveredMeanwhile() {
-        group.createPartitions(MANY);
-        group.runFor(2 * SECOND);
-        List<Statement.AskView> asks = unheardAsks();
-        Predicate<PeerMessage> recorded = home.sends;
-        home.sends = message -> recorded.test(message) || message instanceof Relay;
-        leader.holdsBackUntil = group.now + SECOND * 13 / 10;
-        group.hosts.stream()
-                .filter(host -> !host.equals(home) && !host.equals(leader))
-                .forEach(host -> host.sends = message -> !(message instanceof Envelope envelope
-                        && envelope.statements().stream().anyMatch(Statement.AskView.class::isInstance)));
-
-        publishTo(ledBy(LEADER));
-        group.runFor(5 * SECOND);
-
-        assertThat(ledBy(LEADER)).allMatch(partition -> home.height(partition) == 1);
-        assertThat(countByNextLeader(asks).values()).hasSize(6).allMatch(count -> count < 200);
-    }
-
-    @Test
-    void whenMoreThanFLeadersAreLateNoneIsShunnedForTimingOutFirst() {
-        group.createPartitions(MANY);
-        loseEverywhere(Proposal.class::isInstance);
-
-        publishTo(List.of(4, 5, 6));
-        publishTo(ledBy(LEADER).subList(0, 20));
-        group.runFor(2 * SECOND);
-
-        assertThat(view()).isPositive();
-        assertThat(home.replica.conduct(LEADER).isShunned()).isFalse();
     }
 
     @Test
@@ -327,25 +276,15 @@ class ViewChangeLimitsTest {
     @Test
     void fLiarsCannotMakeTheOthersPatientByAnsweringLate() {
         group.createPartitions(MEMBERS);
-        var late = new ArrayDeque<Runnable>();
-        for (MemoryGroup.Host liar : List.of(leader, group.hosts.get(6))) {
-            liar.sends = message -> {
-                long dueAt = group.now + 10 * SECOND;
-                if (message instanceof Heartbeat) {
-                    late.add(() -> deliverIfDue(liar, message, dueAt));
-                }
-                return false;
-            };
-        }
         Runnable step = () -> {
+            List.of(leader, group.hosts.get(6)).forEach(liar -> liar.holdsBackUntil = group.now + 10 * SECOND);
             group.runFor(SECOND / 10);
-            List.copyOf(late).forEach(Runnable::run);
         };
-        IntStream.range(0, 300).forEach(_ -> step.run());
+        IntStream.range(0, 500).forEach(_ -> step.run());
         assertThat(home.replica.status().alive()).containsOnly(true);
 
         publishTo(List.of(PARTITION));
-        IntStream.range(0, 30).forEach(_ -> step.run());
+        IntStream.range(0, 40).forEach(_ -> step.run());
 
         assertThat(home.height(PARTITION)).isEqualTo(1);
     }

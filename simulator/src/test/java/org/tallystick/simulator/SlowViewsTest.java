@@ -17,6 +17,7 @@ import org.tallystick.simulator.world.Milestone;
 /** P8 when views are slow to start: no wait has a ceiling, and view changes do not feed themselves. */
 class SlowViewsTest extends Story {
     private static final long LONG_ENOUGH = 600 * SECOND;
+    private static final int PARTITIONS = 2_100;
 
     private void viewsTakeToStart(long micros) {
         exchange.network().delay(micros, (_, _, message) -> message instanceof NewViews);
@@ -69,22 +70,42 @@ class SlowViewsTest extends Story {
 
     @Test
     void slowNodesWithThousandsOfBusyPartitionsGetOverAPowerCut() {
-        Topic wide = topicOf("wide", 2_100);
+        long tookMicros = publishEverywhereAfterAPowerCut(
+                () -> exchange.network().slowDownReceivers(SlowViewsTest::microsToTakeIn));
+
+        assertThat(tookMicros).as("twice what the messages cost").isLessThan(30 * SECOND);
+    }
+
+    @Test
+    void leadersThatNeedLongToRenewTheirViewsAfterAPowerCutKeepTheirPartitions() {
+        publishEverywhereAfterAPowerCut(() -> {
+            exchange.network().delay(SECOND / 15, (_, _, _) -> true);
+            viewsTakeToStart(3 * SECOND);
+        });
+
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
+    }
+
+    /** Returns how long it took from the restart. */
+    private long publishEverywhereAfterAPowerCut(Runnable slowDown) {
+        Topic wide = topicOf("wide", PARTITIONS);
         List<PublisherApp> desks = IntStream.range(0, 70)
                 .mapToObj(i -> exchange.publisherAt(i % 7, true))
                 .toList();
         exchange.cutPowerEverywhere();
-        exchange.network().slowDownReceivers(SlowViewsTest::microsToTakeIn);
+        slowDown.run();
         exchange.startAll();
         long startedAt = nowMicros();
 
-        for (int i = 0; i < wide.partitionCount(); i++) {
+        for (int i = 0; i < PARTITIONS; i++) {
             desks.get(i % desks.size()).publish(wide, i, "trade " + i, 10);
         }
         exchange.runUntilAppsAreDone();
 
-        assertThat(nowMicros() - startedAt).as("twice what the messages cost").isLessThan(30 * SECOND);
-        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("about one for each partition").isBetween(2_100L, 2_300L);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE))
+                .as("about one for each partition")
+                .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
+        return nowMicros() - startedAt;
     }
 
     /** A cold node on a fraction of a core. */

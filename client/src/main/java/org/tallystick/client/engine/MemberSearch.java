@@ -74,7 +74,7 @@ final class MemberSearch {
             nextTry.setIn(triedAtMicros + waitMicros - context.now());
             return;
         }
-        if (trying.size() >= maxOpenTries()) {
+        if (trying.size() > context.maxFaulty()) {
             // Each ends by itself, with an answer or a timeout.
             return;
         }
@@ -82,14 +82,6 @@ final class MemberSearch {
             connectPatience.ranOut();
         }
         tryNext();
-    }
-
-    /**
-     * Enough to get past f silent members. But if all are slow to answer, the handshakes of thousands of clients are what
-     * keeps them so. A client that still has a connection then tries one member at a time.
-     */
-    private int maxOpenTries() {
-        return isTroubleEverywhere() && route.current() != null ? 1 : context.maxFaulty() + 1;
     }
 
     /** Members may freeze together, so a client that is leaving one does not wait long for the next f - 1. */

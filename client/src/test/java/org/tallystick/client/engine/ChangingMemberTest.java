@@ -137,22 +137,6 @@ class ChangingMemberTest {
     }
 
     @Test
-    void whenNoMemberAnswersAClientThatIsStillConnectedComesToTryOneAtATime() {
-        PublisherEngine publisher = connectedPublisher();
-        exchange.nodes.forEach(node -> node.isFrozen = true);
-        var second = publisher.send(text("second"));
-        exchange.runFor(14_000);
-
-        for (int i = 0; i < 15; i++) {
-            exchange.runFor(1_000);
-            assertThat(exchange.nodes.stream().mapToInt(node -> node.sessions.size()).sum()).isBetween(1, 2);
-        }
-
-        exchange.nodes.forEach(node -> node.isFrozen = false);
-        exchange.await(second);
-    }
-
-    @Test
     void aPublisherLeavesAMemberThatCensorsOnePartition() {
         PublisherEngine publisher = connectedPublisher();
         exchange.home().answersInstead = slice -> slice.header().partition() == FIRST_ID ? new ToClient.Pong(0) : null;
