@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.proof.Leaf;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,10 +79,15 @@ final class ViewStarts {
      * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
      */
     void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
-        boolean isWanted = !partition.isStarted()
-                || chain.proof().leaf().outranks(partition.lock().leaf());
-        if (isWanted && context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
-            settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
+        Leaf own = partition.lock().leaf();
+        if (chain.proof().leaf().outranks(own) || !partition.isStarted()) {
+            if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
+                settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
+            }
+        }
+        if (own.outranks(chain.proof().leaf())) {
+            // No view will inherit the sender's lock, and it must hold those batches until it has a higher one.
+            onLockQuery(member, partition, partition.certifiedHeight());
         }
     }
 

@@ -2,6 +2,15 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.roster.Succession;
+import java.util.stream.LongStream;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -155,6 +164,50 @@ class ProgressTest {
         }
 
         assertThat(follower.uncertifiedBytes()).isGreaterThan(68L * Limits.MIB);
+    }
+
+    /** No peer will take such a lock, so no view change will certify it. */
+    @Test
+    void aReplicaWhoseLockTheOthersHaveOutrankedLetsGoOfIt() {
+        strandTheFollowerWithALock();
+
+        assertThat(follower.uncertifiedBytes()).isZero();
+    }
+
+    /** The leader has saved up two locks: one on a further batch, and one of a later view on the last certified batch. */
+    private int strandTheFollowerWithALock() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        for (int member = 2; member < MEMBERS; member++) {
+            leader.deliver(member, lockOn(proposalOf(MEMBERS, certified)));
+        }
+        group.hosts.get(2).deliver(LEADER, lockOn(proposalOf(MEMBERS, certified)));
+        leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
+        group.runFor(SECOND);
+        assertThat(follower.uncertifiedBytes()).isGreaterThan(Limits.MIB);
+        group.runFor(40 * SECOND);
+        return partition;
+    }
+
+    private static Heartbeat claiming(Heartbeat beat, Height height) {
+        return new Heartbeat(
+                beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), beat.opinion(), List.of(height));
+    }
+
+    private Batch publishIn(int partition) {
+        group.submit(0, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> group.hosts.stream().allMatch(host -> host.height(partition) == 1));
+        return Objects.requireNonNull(follower.log.get(partition)).getFirst().first();
+    }
+
+    private Batch largeBatchAfter(Batch parent) {
+        Submission slice = group.firstSlices(LEADER, parent.partition(), IntStream.of(0), MEBIBYTE)
+                .getFirst();
+        return Batch.after(parent.head(), 0, 0, group.wallMillis(), 1, List.of(slice.slice()));
+    }
+
+    private static Proposal proposalOf(long view, Batch batch) {
+        return new Proposal(List.of(new Proposal.Entry(view, batch, List.of())));
     }
 
     /** The proposal is for a height that no batch can have. Followers once asked each other about the height below it. */

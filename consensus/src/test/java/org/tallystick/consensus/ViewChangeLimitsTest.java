@@ -2,6 +2,8 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -226,6 +228,16 @@ class ViewChangeLimitsTest {
         loseEverywhere(_ -> false);
 
         assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(3 * SECOND);
+    }
+
+    private static List<Integer> thirtyOf(List<Integer> partitions, int turn) {
+        int from = turn * 30 % partitions.size();
+        return partitions.subList(from, from + 30);
+    }
+
+    private static Heartbeat unfit(Heartbeat beat) {
+        return new Heartbeat(
+                beat.boot(), beat.number(), false, beat.wantsSurvey(), beat.survey(), beat.opinion(), beat.heights());
     }
 
     @Test
