@@ -25,6 +25,7 @@ final class CatchUp {
     private static final long LAST_LAP_MICROS = 1_000_000;
 
     private static final long RESERVATION_MICROS = 1_000_000;
+    private static final long LEFT_TO_OTHERS_MICROS = 2 * GRACE_MICROS;
     private static final long REPLY_TIMEOUT_MICROS = 2_000_000;
 
     /** The one query that may be open with a peer, and when the next may go. */
@@ -107,7 +108,7 @@ final class CatchUp {
         }
         Source source = sources.get(peer.member);
         if (reply.id() == source.queryId && !source.asked.isEmpty()) {
-            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Context.NEVER);
+            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Math.min(partition.timers.catchUpReservedUntil, context.now));
             source.asked = List.of();
             pace.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
             // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
@@ -228,8 +229,7 @@ final class CatchUp {
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = partitions.get(entry.getKey());
-            if (partition != null && isDue(partition, entry.getValue())) {
-                partition.timers.catchUpReservedUntil = context.now + RESERVATION_MICROS;
+            if (partition != null && isDue(partition, entry.getValue()) && tryReserve(partition, peer)) {
                 asked.add(partition);
                 if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
                     break;
@@ -253,8 +253,23 @@ final class CatchUp {
         boolean hasNextBatch = !partition.slots.isEmpty()
                 && partition.slots.getFirst().leaf.height() <= partition.certifiedHeight() + 1;
         return claim.height > partition.certifiedHeight()
-                && context.since(claim.since) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : GRACE_MICROS)
-                && context.now >= partition.timers.catchUpReservedUntil;
+                && context.since(claim.since) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : GRACE_MICROS);
+    }
+
+    /**
+     * A partition is fetched from one peer at a time, and from more than f in turn, so one of them is honest. A peer gets a second
+     * turn sooner only if no other has wanted it. Liars could otherwise pass the partition back and forth, and never answer.
+     */
+    private boolean tryReserve(Partition partition, Peer peer) {
+        Timers timers = partition.timers;
+        boolean hasHadTurn = (timers.fetchedFrom >> peer.member & 1) != 0;
+        if (context.since(timers.catchUpReservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
+            return false;
+        }
+        int turns = timers.fetchedFrom | 1 << peer.member;
+        timers.fetchedFrom = Integer.bitCount(turns) > context.seat.maxFaulty() ? 0 : turns;
+        timers.catchUpReservedUntil = context.now + RESERVATION_MICROS;
+        return true;
     }
 
     /** Starts timing the peer's latest height once the earlier one is reached. Returns false if nothing is left. */

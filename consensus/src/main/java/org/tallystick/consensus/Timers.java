@@ -15,6 +15,9 @@ final class Timers {
     long checkpointDueSince = Context.NEVER;
 
     long catchUpReservedUntil = Context.NEVER;
+    /** Bit m is set if member m has had its turn to supply the partition's missing batches. */
+    int fetchedFrom;
+
 
     long certifiedAt = Context.NEVER;
 

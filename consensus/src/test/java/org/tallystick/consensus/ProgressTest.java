@@ -189,6 +189,48 @@ class ProgressTest {
         return partition;
     }
 
+    /** The liars answer with nothing, each just before the other's turn to be asked first. One of the delays is in step with that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void twoLiarsCannotKeepAPartitionsCatchUpToThemselves(int delayTenths) {
+        int partition = 5;
+        group.createPartitions(MEMBERS);
+        group.runFor(SECOND + delayTenths * SECOND / 10);
+        var answerAt = new HashMap<Integer, Long>();
+        var answers = new HashMap<Integer, HistoryReply>();
+        follower.reaches = (to, message) -> {
+            if (to >= 5 && message instanceof HistoryQuery query) {
+                answerAt.put(to, group.now + (to == 5 ? 0 : SECOND * 45 / 100));
+                answers.put(to, new HistoryReply(query.id(), List.of()));
+                return false;
+            }
+            return true;
+        };
+        for (MemoryGroup.Host liar : group.hosts.subList(5, MEMBERS)) {
+            liar.reaches = (to, message) -> {
+                if (to == 0 && message instanceof Heartbeat beat) {
+                    liar.deliver(0, claiming(beat, new Height(partition, 1)));
+                }
+                return to != 0 || !(message instanceof Heartbeat || message instanceof Proposal);
+            };
+        }
+
+        for (int millis = 0; millis < 6_000; millis++) {
+            if (millis == 3_000) {
+                group.submit(5, 0, 0, List.of(partition), new byte[1]);
+            }
+            for (int liar = 5; liar < MEMBERS; liar++) {
+                if (group.now >= answerAt.getOrDefault(liar, Long.MAX_VALUE)) {
+                    answerAt.remove(liar);
+                    group.hosts.get(liar).deliver(0, Objects.requireNonNull(answers.get(liar)));
+                }
+            }
+            group.runFor(SECOND / 1000);
+        }
+
+        assertThat(follower.height(partition)).isEqualTo(1);
+    }
+
     private static Heartbeat claiming(Heartbeat beat, Height height) {
         return new Heartbeat(
                 beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), beat.opinion(), List.of(height));
