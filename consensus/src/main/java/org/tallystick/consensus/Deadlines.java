@@ -54,6 +54,10 @@ final class Deadlines {
 
     /** Call after each change to the partition. */
     void watch(Partition partition) {
+        // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any length.
+        if (partition.timers.hasFailedLeaders() && partition.isStarted() && !awaitsCertificate(partition)) {
+            partition.timers.forgetFailedLeaders();
+        }
         if (hasWork(partition)) {
             if (partition.watchIndex < 0) {
                 partition.watchIndex = watched.size();
@@ -113,6 +117,14 @@ final class Deadlines {
 
     private static boolean hasWork(Partition partition) {
         return partition.hasUnfinishedBatches() || !partition.backlogs.isEmpty();
+    }
+
+    /** True if it has work that an honest leader would get certified. */
+    private boolean awaitsCertificate(Partition partition) {
+        return partition.hasUnfinishedBatches()
+                || partition.timers.checkpointDueSince != Context.NEVER
+                || partition.backlogs.values().stream()
+                        .anyMatch(backlog -> requests.isNext(partition, backlog.first()) && !requests.isOverItsRate(partition, backlog));
     }
 
     private void check(Partition partition) {

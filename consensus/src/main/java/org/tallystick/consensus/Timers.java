@@ -64,6 +64,14 @@ final class Timers {
     void onCertificate(long now) {
         certifiedAt = now;
         unfinishedSince = Context.NEVER;
+        forgetFailedLeaders();
+    }
+
+    boolean hasFailedLeaders() {
+        return failedLeaders > 0;
+    }
+
+    void forgetFailedLeaders() {
         failedLeaders = 0;
         stretch = 1;
     }

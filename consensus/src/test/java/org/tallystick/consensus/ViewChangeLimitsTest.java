@@ -230,6 +230,24 @@ class ViewChangeLimitsTest {
         assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(3 * SECOND);
     }
 
+    @Test
+    void aLiarThatKeepsLosingAnIdlePartitionEarnsNoTimeInIt() {
+        group.createPartitions(MEMBERS);
+        for (int i = 0; i < 20; i++) {
+            leader.sends = message -> !(message instanceof Heartbeat);
+            group.runFor(3 * SECOND / 2);
+            blame(view() + 1, LEADER);
+            group.runUntil(() -> view() % MEMBERS != 0);
+            leader.sends = _ -> true;
+            group.runUntil(() -> view() % MEMBERS == 0);
+        }
+
+        leader.sends = message -> !(message instanceof Proposal);
+        publishTo(List.of(PARTITION));
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(2 * SECOND);
+    }
+
     private static List<Integer> thirtyOf(List<Integer> partitions, int turn) {
         int from = turn * 30 % partitions.size();
         return partitions.subList(from, from + 30);
