@@ -20,9 +20,9 @@ final class ViewChangeQueue {
     static final int UNDER_WAY_PER_LEADER = 128;
 
     /**
-     * Governance goes first. Then come the partitions for which nothing has been asked in their present view, in an order
-     * that every replica shares, so that a quorum works on the same ones. A partition that has had its turn goes to the back,
-     * so changes that nobody joins cannot keep the others out.
+     * Governance goes first. Then comes the partition that has gone longest without an ask or a new view. Every replica has
+     * much the same order, so a quorum works on the same partitions. A partition that has had its turn goes to the back, whether
+     * or not the change came about, so no changes that liars cause can keep another out.
      */
     private static final Comparator<Change> ORDER = (one, other) -> {
         int order = Boolean.compare(other.isOfGovernance(), one.isOfGovernance());
@@ -53,7 +53,7 @@ final class ViewChangeQueue {
             this.fromView = partition.view();
             this.view = view;
             this.blames = blames;
-            this.lastTurnAt = own == null ? Context.NEVER : own.at();
+            this.lastTurnAt = own == null ? partition.timers.viewEnteredAt : own.at();
         }
 
         boolean isOfGovernance() {

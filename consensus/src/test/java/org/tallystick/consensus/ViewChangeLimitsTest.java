@@ -248,6 +248,47 @@ class ViewChangeLimitsTest {
         assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(2 * SECOND);
     }
 
+    /** One liar has the home alone ask to renew other partitions. Both join late, so those are fresh again for the next time. */
+    @Test
+    void changesThatLiarsKeepCausingDoNotKeepAComplaintFromItsTurn() {
+        group.createPartitions(MANY);
+        int stalled = PARTITION + MEMBERS;
+        List<Integer> others = ledBy(Succession.leader(stalled, 1, MEMBERS)).subList(0, 900);
+        MemoryGroup.Host pretender = group.hosts.get(6);
+        var boot = new AtomicLong();
+        pretender.reaches = (to, message) -> {
+            if (to == HOME && message instanceof Heartbeat beat) {
+                boot.set(beat.boot());
+                pretender.deliver(HOME, unfit(beat));
+                return false;
+            }
+            return true;
+        };
+        var complaints = new HashSet<Long>();
+        home.sends = message -> {
+            if (message instanceof Envelope envelope
+                    && envelope.statements().contains(new Statement.AskView(stalled, 1, true))) {
+                complaints.add(group.now);
+            }
+            return !(message instanceof Relay);
+        };
+        publishTo(List.of(stalled));
+
+        for (int step = 0; step < 200; step++) {
+            pretender.deliver(HOME, new Rejoin(boot.get(), thirtyOf(others, step)));
+            Map<Integer, Long> views = home.replica.views();
+            List<Statement> joins = thirtyOf(others, Math.max(0, step - 9)).stream()
+                    .<Statement>map(id -> new Statement.AskView(id, views.getOrDefault(id, 0L) + MEMBERS, false))
+                    .toList();
+            for (int liar : step < 9 ? List.<Integer>of() : List.of(LEADER, 6)) {
+                group.hosts.get(liar).broadcast(Envelope.sign(group.roster, 0, liar, group.signingKeyOf(liar), joins));
+            }
+            group.runFor(SECOND / 10);
+        }
+
+        assertThat(complaints).anyMatch(at -> at > group.now - 12 * SECOND);
+    }
+
     private static List<Integer> thirtyOf(List<Integer> partitions, int turn) {
         int from = turn * 30 % partitions.size();
         return partitions.subList(from, from + 30);
