@@ -163,6 +163,10 @@ final class Deadlines {
                 partition.markChanged();
             }
         }
+        // Only a slice counts against the member. A liar can show a lock that the leader's view has started without.
+        if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader())) {
+            partition.ballots().timedOutAt = context.now;
+        }
         if (partition.hasUnfinishedBatches()) {
             if (partition.timers.unfinishedSince == Context.NEVER) {
                 partition.timers.unfinishedSince = context.now;
@@ -171,9 +175,6 @@ final class Deadlines {
                     && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
-            if (!isLeaderDown && !peers.isQuiet(partition.leader())) {
-                partition.ballots().timedOutAt = context.now;
-            }
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);

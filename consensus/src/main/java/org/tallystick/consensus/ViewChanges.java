@@ -179,7 +179,7 @@ final class ViewChanges {
         long toEnter = highestWith(context.seat.quorum(), partition);
         if (toEnter > partition.view()) {
             if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
-                peers.onDeposed(partition.leader(), ballots.timedOutAt >= oldestLiveAsk(partition));
+                peers.onDeposed(partition.leader(), ballots.timedOutAt > oldestLiveAsk(partition));
             }
             partition.enter(toEnter);
             report(partition);

@@ -189,6 +189,27 @@ class ProgressTest {
         return partition;
     }
 
+    /** That leader cannot propose the locked batches, because its views started without them. */
+    @Test
+    void savedUpLocksDoNotGetAnHonestLeaderShunned() {
+        int successor = 3;
+        List<Integer> partitions = partitionsOfTheLeader(20);
+        for (int partition : partitions) {
+            long view = LongStream.range(1, MEMBERS)
+                    .filter(later -> Succession.leader(partition, later, MEMBERS) == successor)
+                    .findFirst()
+                    .orElseThrow();
+            leader.lie(new Statement.AskView(partition, view, false));
+        }
+        group.runFor(2 * SECOND);
+
+        partitions.forEach(partition -> leader.broadcast(lockOn(firstProposal(partition))));
+        group.runFor(3 * SECOND);
+
+        assertThat(partitions).allMatch(partition -> follower.height(partition) == 1);
+        assertThat(follower.replica.conduct(successor).isShunned()).isFalse();
+    }
+
     /** The liars answer with nothing, each just before the other's turn to be asked first. One of the delays is in step with that. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
