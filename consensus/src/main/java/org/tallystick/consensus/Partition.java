@@ -373,6 +373,11 @@ final class Partition {
         return true;
     }
 
+    /** True while {@link #startFrom} could start its view. */
+    boolean awaitsBase() {
+        return !isStarted && preparedView < view;
+    }
+
     /** True if its view has started, and it has prepared nothing there yet. */
     boolean awaitsFirstProposal() {
         return isStarted && preparedView < view;

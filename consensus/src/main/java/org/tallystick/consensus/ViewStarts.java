@@ -80,15 +80,22 @@ final class ViewStarts {
      */
     void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
         Leaf own = partition.lock().leaf();
-        if (chain.proof().leaf().outranks(own) || !partition.isStarted()) {
+        if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
             if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
                 settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
             }
-        }
-        if (own.outranks(chain.proof().leaf())) {
+        } else if (own.outranks(chain.proof().leaf())) {
             // No view will inherit the sender's lock, and it must hold those batches until it has a higher one.
             onLockQuery(member, partition, partition.certifiedHeight());
         }
+    }
+
+    /** Any other lock that is not higher would be written to the disk and let go again, as often as a liar liked. */
+    private static boolean bringsBase(Partition partition, LockChain chain) {
+        NewView start = partition.ballots().start;
+        return start != null
+                && partition.awaitsBase()
+                && chain.batches().stream().anyMatch(batch -> batch.hash().equals(start.base().batchHash()));
     }
 
     void advance(Partition partition) {

@@ -189,6 +189,26 @@ class ProgressTest {
         return partition;
     }
 
+    @Test
+    void aLiarCannotHaveOneLockWrittenAndReleasedOverAndOver() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        leader.sends = message -> !(message instanceof NewViews);
+        leader.broadcast(lockOn(proposalOf(MEMBERS, certified)));
+        group.runFor(2 * SECOND);
+        leader.lie(new Statement.AskView(partition, 2 * MEMBERS, false));
+        group.runFor(SECOND);
+        assertThat(follower.replica.views()).containsEntry(partition, 2L * MEMBERS);
+
+        LockChain outranked = lockOn(proposalOf(0, largeBatchAfter(certified)));
+        for (int i = 0; i < 170; i++) {
+            leader.deliver(0, outranked);
+            group.runFor(SECOND / 5);
+        }
+
+        assertThat(follower.heldBytes).isLessThan(2L * Limits.MIB);
+    }
+
     /** That leader cannot propose the locked batches, because its views started without them. */
     @Test
     void savedUpLocksDoNotGetAnHonestLeaderShunned() {
