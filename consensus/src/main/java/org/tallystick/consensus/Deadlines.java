@@ -54,6 +54,9 @@ final class Deadlines {
 
     /** Call after each change to the partition. */
     void watch(Partition partition) {
+        if (!partition.hasUnfinishedBatches()) {
+            partition.timers.unfinishedSince = Context.NEVER;
+        }
         // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any length.
         if (partition.timers.hasFailedLeaders() && partition.isStarted() && !awaitsCertificate(partition)) {
             partition.timers.forgetFailedLeaders();

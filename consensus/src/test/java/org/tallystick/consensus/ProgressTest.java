@@ -174,6 +174,18 @@ class ProgressTest {
         assertThat(follower.uncertifiedBytes()).isZero();
     }
 
+    @Test
+    void aWaitThatEndedWithoutACertificateIsNotHeldAgainstTheNextBatch() {
+        int partition = strandTheFollowerWithALock();
+        group.hosts.forEach(host -> host.syncMicros = SECOND / 15);
+        List<Statement> said = statementsOf(follower);
+
+        group.submit(0, 0, 1, List.of(partition), new byte[1]);
+        group.runUntil(() -> follower.height(partition) == 2);
+
+        assertThat(said).noneMatch(statement -> statement instanceof Statement.AskView ask && ask.blames());
+    }
+
     /** The leader has saved up two locks: one on a further batch, and one of a later view on the last certified batch. */
     private int strandTheFollowerWithALock() {
         int partition = partitionsOfTheLeader(1).getFirst();
