@@ -108,7 +108,8 @@ final class CatchUp {
         }
         Source source = sources.get(peer.member);
         if (reply.id() == source.queryId && !source.asked.isEmpty()) {
-            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil = Math.min(partition.timers.catchUpReservedUntil, context.now));
+            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil =
+                    Math.min(partition.timers.catchUpReservedUntil, context.now));
             source.asked = List.of();
             pace.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
             // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.

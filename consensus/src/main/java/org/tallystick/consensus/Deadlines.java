@@ -57,7 +57,8 @@ final class Deadlines {
         if (!partition.hasUnfinishedBatches()) {
             partition.timers.unfinishedSince = Context.NEVER;
         }
-        // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any length.
+        // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any
+        // length.
         if (partition.timers.hasFailedLeaders() && partition.isStarted() && !awaitsCertificate(partition)) {
             partition.timers.forgetFailedLeaders();
         }
@@ -127,7 +128,8 @@ final class Deadlines {
         return partition.hasUnfinishedBatches()
                 || partition.timers.checkpointDueSince != Context.NEVER
                 || partition.backlogs.values().stream()
-                        .anyMatch(backlog -> requests.isNext(partition, backlog.first()) && !requests.isOverItsRate(partition, backlog));
+                        .anyMatch(backlog -> requests.isNext(partition, backlog.first())
+                                && !requests.isOverItsRate(partition, backlog));
     }
 
     private void check(Partition partition) {

@@ -18,7 +18,6 @@ final class Timers {
     /** Bit m is set if member m has had its turn to supply the partition's missing batches. */
     int fetchedFrom;
 
-
     long certifiedAt = Context.NEVER;
 
     /** The leaders in a row that have had their time and certified nothing. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.proof.Leaf;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** Starts a view that has been entered: its leader finds the base to build on, and each follower fetches that base. */
@@ -95,7 +95,8 @@ final class ViewStarts {
         NewView start = partition.ballots().start;
         return start != null
                 && partition.awaitsBase()
-                && chain.batches().stream().anyMatch(batch -> batch.hash().equals(start.base().batchHash()));
+                && chain.batches().stream()
+                        .anyMatch(batch -> batch.hash().equals(start.base().batchHash()));
     }
 
     void advance(Partition partition) {

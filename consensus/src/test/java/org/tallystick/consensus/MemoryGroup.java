@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
@@ -17,7 +18,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
@@ -42,6 +45,7 @@ import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
@@ -49,6 +53,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -254,6 +259,34 @@ final class MemoryGroup {
         hosts.set(member, new Host(member));
     }
 
+    /** Its disk holds what {@link #createPartitions} logged, and that vote without its batch. */
+    void restartHavingPrepared(int member, Leaf prepared) {
+        hosts.get(member).isUp = false;
+        CertifiedRange created =
+                Objects.requireNonNull(hosts.get(member).log.get(0)).getFirst();
+        LogSummary summary = LogSummary.empty(ChainHead.genesis(roster.exchange(), 0));
+        summary.add(created.first());
+        var governance = new RecoveredPartition(
+                0, 0, 0, created.first().head(), Map.of(), List.of(), null, null, created.certificate(), summary);
+        var voted = new RecoveredPartition(
+                prepared.partition(),
+                prepared.view(),
+                prepared.view(),
+                null,
+                Map.of(),
+                List.of(),
+                prepared,
+                null,
+                null,
+                null);
+        long counter = Statement.Progress.counterAt(0, wallMillis() + 1);
+        hosts.set(
+                member,
+                new Host(
+                        member,
+                        new RecoveredState(counter, false, List.of(), created.batches(), List.of(governance, voted))));
+    }
+
     void runFor(long micros) {
         long end = now + micros;
         runUntil(() -> now >= end);
@@ -298,10 +331,14 @@ final class MemoryGroup {
         private long wakeAt = Long.MAX_VALUE;
 
         Host(int member) {
+            this(member, RecoveredState.EMPTY);
+        }
+
+        Host(int member, RecoveredState recovered) {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
             notary = new Notary(seat, keys.get(member).signing(), this::sync);
-            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), RecoveredState.EMPTY, this);
+            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), recovered, this);
             later(0, () -> {});
         }
 

@@ -2,21 +2,20 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.ledger.roster.Succession;
-import java.util.stream.LongStream;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
@@ -34,6 +33,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Succession;
 
 /** Whatever makes a replica withhold its vote must let go again, and what it holds meanwhile must stay bounded (P8, P9). */
 class ProgressTest {
@@ -240,6 +240,30 @@ class ProgressTest {
 
         assertThat(partitions).allMatch(partition -> follower.height(partition) == 1);
         assertThat(follower.replica.conduct(successor).isShunned()).isFalse();
+    }
+
+    @Test
+    void aFollowerThatLetGoOfABatchAndRestartedTakesNoSecondBaseForThatView() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Proposal rival = firstProposal(partition);
+        Batch base = rival.entries().getFirst().batch();
+        var prepared = new Leaf(partition, MEMBERS, 1, group.roster.exchange());
+        group.restartHavingPrepared(0, prepared);
+        group.runFor(2 * SECOND);
+        MemoryGroup.Host restarted = group.hosts.getFirst();
+        assertThat(restarted.replica.status().abstaining()).isZero();
+        List<Statement> said = statementsOf(restarted);
+
+        leader.deliver(0, newView(lockOn(rival).proof()));
+        leader.deliver(0, lockOn(rival));
+        Submission next = group.firstSlices(LEADER, partition, IntStream.of(1), new byte[1])
+                .getFirst();
+        Batch onTop = Batch.after(base.head(), 0, 0, group.wallMillis(), 1, List.of(next.slice()));
+        leader.deliver(0, new Proposal(List.of(new Proposal.Entry(MEMBERS, onTop, List.of(next.admission())))));
+        group.runFor(SECOND / 2);
+
+        assertThat(restarted.heldBytes).as("it has the base").isGreaterThan(Limits.MIB);
+        assertThat(said).noneMatch(Statement.Vote.class::isInstance);
     }
 
     /** The liars answer with nothing, each just before the other's turn to be asked first. One of the delays is in step with that. */

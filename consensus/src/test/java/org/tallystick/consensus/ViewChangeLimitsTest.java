@@ -2,10 +2,9 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +163,8 @@ class ViewChangeLimitsTest {
         group.runFor(SECOND * 8 / 10);
 
         assertThat(resentByTime.values()).allMatch(count -> count <= 128);
-        assertThat(resentByTime.values().stream().mapToInt(count -> count).sum()).isEqualTo(1_200);
+        assertThat(resentByTime.values().stream().mapToInt(count -> count).sum())
+                .isEqualTo(1_200);
     }
 
     @Test
