@@ -117,6 +117,7 @@ public final class Auditor {
 
     public void onSynced(int member, List<JournalRecord> records) {
         if (cast.isHonest(member)) {
+            synced.get(member).beginFlush();
             for (JournalRecord record : records) {
                 synced.get(member).apply(record);
                 noteGovernance(member);
@@ -129,6 +130,9 @@ public final class Auditor {
                     retention.onJump(cast.nameOf(member), start);
                 }
             }
+            Optional<Leaf> needed = synced.get(member).firstReleasedThatIsNeeded();
+            Invariant.LOCKED_BATCHES_ARE_KEPT.require(
+                    needed.isEmpty(), () -> cast.nameOf(member) + " let go of " + needed.orElseThrow());
         }
     }
 

@@ -53,6 +53,8 @@ public enum Invariant {
     REPORT_SHOWS_THE_LOCK,
     /** What may have been committed is covered by every vote in a later view. */
     LOCKS_SURVIVE_VIEW_CHANGES,
+    /** An honest member never lets go of an uncertified batch that leads to its lock or to its last commit. */
+    LOCKED_BATCHES_ARE_KEPT,
     /** An undamaged disk gives back all that was synced, and each publisher's sequence number. */
     RECOVERY_KEEPS_WHAT_WAS_SYNCED,
     /** A batch's date is one that an honest clock agreed to, and its governance height exists. */

@@ -1,5 +1,7 @@
 package org.tallystick.simulator.invariant;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +41,9 @@ final class SyncedState {
     private final Map<Integer, Partition> partitions = new TreeMap<>();
     private final Map<Integer, Long> witnessed = new HashMap<>();
     private final Set<Digest> held = new HashSet<>();
+    /** By the latest flush. They count as held until the next, because a vote may share its flush with the release of its batch. */
+    private final Set<Digest> released = new LinkedHashSet<>();
+
     private long counter;
 
     SyncedState(Chronicle chronicle, RecoveredState recovered) {
@@ -69,10 +74,31 @@ final class SyncedState {
         return witnessed.getOrDefault(member, 0L);
     }
 
+    void beginFlush() {
+        held.removeAll(released);
+        released.clear();
+    }
+
+    /** Call it at the end of a flush, because the lock that makes a batch needless may be written after the release. */
+    Optional<Leaf> firstReleasedThatIsNeeded() {
+        return released.stream()
+                .map(hash -> Leaf.of(0, chronicle.batch(hash).orElseThrow()))
+                .filter(this::isNeeded)
+                .findFirst();
+    }
+
+    private boolean isNeeded(Leaf batch) {
+        Partition partition = partition(batch.partition());
+        return batch.height() > partition.certifiedHeight
+                && Stream.of(partition.lock, partition.committed)
+                        .anyMatch(last -> last != null && chronicle.covers(last, batch));
+    }
+
     void apply(JournalRecord record) {
         switch (record) {
             case JournalRecord.Held(Batch batch) -> {
                 held.add(batch.hash());
+                released.remove(batch.hash());
                 chronicle.add(batch);
             }
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
@@ -85,8 +111,8 @@ final class SyncedState {
             case JournalRecord.Counter(long value) -> counter = value;
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
-            // A vote may share its flush with the release of its batch. What a restart needs is checked by firstLossIn.
-            case JournalRecord.Released _, JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Released release -> released.add(release.batchHash());
+            case JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
         }
     }
 
