@@ -81,7 +81,7 @@ public final class Replica {
         context = new Context(seat, tuning, boot, recovered.counter(), effects);
         partitions = new Partitions(context, recovered);
         var accusations = new Accusations(context);
-        var patience = new Patience(context, accusations);
+        var patience = new Patience(context, accusations, recovered.counter() > 0);
         peers = new Peers(context, patience, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         var heights = new HeightTable();
@@ -392,7 +392,16 @@ public final class Replica {
                 settlement.certifiedBatches(),
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
-                Arrays.stream(led).boxed().toList());
+                Arrays.stream(led).boxed().toList(),
+                IntStream.range(0, led.length).mapToObj(peers::isVoting).toList(),
+                requests.longestWaitMicros() / 1000);
+    }
+
+    /** By member. */
+    public List<SharesInUse> sharesInUse() {
+        return IntStream.range(0, context.seat.size())
+                .mapToObj(partitions::sharesInUse)
+                .toList();
     }
 
     public Leadership leadership() {

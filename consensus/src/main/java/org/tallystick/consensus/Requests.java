@@ -18,6 +18,9 @@ import org.tallystick.ledger.wire.Refusal;
 final class Requests {
     private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
 
+    /** How long a slice from a peer waits under one leader before this replica shows it to all, as an honest home would have by then. */
+    private static final long SHOW_TO_ALL_MICROS = 3_000_000;
+
     private final Context context;
     private final Partitions partitions;
     private final Patience patience;
@@ -53,8 +56,10 @@ final class Requests {
             if (isLocal(request)) {
                 context.effects.passed(header);
             }
-        } else if (isLocal(request) && context.diskSpace != DiskSpace.ENOUGH) {
+        } else if (isLocal(request) && !context.diskSpace.takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
+        } else if (isLocal(request) ? context.diskShares.isFullFor(header) : !context.diskShares.mayPropose(header)) {
+            refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
         } else if (!isCheckedEnough(partition, request)
@@ -196,6 +201,13 @@ final class Requests {
         }
     }
 
+    /** A slice may have been waiting since before its member's share was full. Its home sends it again, and that wakes the leader. */
+    void dropOverDiskShare(Partition partition) {
+        if (context.diskShares.isAnyFull()) {
+            drop(partition, request -> !context.diskShares.mayPropose(request.header()), Refusal.OVER_DISK_SHARE);
+        }
+    }
+
     private boolean drop(Partition partition, Predicate<Backlog.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
         for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
@@ -280,7 +292,31 @@ final class Requests {
     boolean isNext(Partition partition, Backlog.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && !partition.chain.isFullFor(request.header());
+                && !isOverQuota(partition, request);
+    }
+
+    /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
+    private boolean isOverQuota(Partition partition, Backlog.Request request) {
+        return partition.chain.isFullFor(request.header())
+                || !partitions
+                        .governanceSharesFor(partition, context.wallMillis - context.tuning.clockToleranceMillis())
+                        .test(request.submission().slice());
+    }
+
+    /**
+     * The age of the oldest slice that is next in line. While a quorum of honest members is well, no liar can keep such a slice
+     * waiting (P6), so this shows whether batches are being certified. A slice that waits for its own publisher shows nothing.
+     */
+    long longestWaitMicros() {
+        long longest = 0;
+        for (Partition partition : partitions.all()) {
+            for (Backlog backlog : partition.backlogs.values()) {
+                if (context.since(backlog.since) > longest && isNext(partition, backlog.first())) {
+                    longest = context.since(backlog.since);
+                }
+            }
+        }
+        return longest;
     }
 
     void sendToNewLeader(Partition partition) {
@@ -299,7 +335,8 @@ final class Requests {
 
     /**
      * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its
-     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader.
+     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader
+     * at first. If the slice still waits, a liar may have shown it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(Partition partition, Backlog backlog, boolean isLeaderDown) {
         backlog.pushedAt = context.now;
@@ -307,7 +344,10 @@ final class Requests {
         if (!isLocal(first)) {
             relays.send(partition.leader(), first.submission());
         }
-        if (isLocal(first) || partition.leader() == context.self() || (!first.isSigned() && !isLeaderDown)) {
+        if (isLocal(first)
+                || partition.leader() == context.self()
+                || (!first.isSigned() && !isLeaderDown)
+                || context.since(Math.max(backlog.since, partition.timers.leaderSince)) >= SHOW_TO_ALL_MICROS) {
             for (int member = 0; member < context.seat.size(); member++) {
                 if (member != partition.leader()) {
                     relays.send(member, first.submission(), !isLeaderDown);
@@ -328,7 +368,11 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             release(request);
-            refuse(request, partition.chain.isFullFor(request.header()) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
+            refuse(
+                    request,
+                    context.diskShares.isFullFor(request.header())
+                            ? Refusal.OVER_DISK_SHARE
+                            : isOverQuota(partition, request) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
         }
     }
 
