@@ -36,6 +36,7 @@ final class Patience {
     private final Context context;
     private final Accusations accusations;
     private final List<Leader> leaders;
+    private final boolean isRestart;
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
@@ -47,7 +48,8 @@ final class Patience {
 
     private long diskStallBefore;
 
-    Patience(Context context, Accusations accusations) {
+    Patience(Context context, Accusations accusations, boolean isRestart) {
+        this.isRestart = isRestart;
         this.context = context;
         this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
@@ -82,6 +84,7 @@ final class Patience {
     /**
      * This replica has more views to renew than it may start at once, as after a power cut. The other leaders then probably
      * have as many, and replacing them would only add to the work. So they get the most patience that measuring could give.
+     * A restart counts as that too, because the queue takes a moment to fill, and nothing has been measured by then.
      */
     void onRenewalsQueued() {
         renewalsQueuedAt = context.now;
@@ -105,6 +108,9 @@ final class Patience {
         micros = Math.max(
                 Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum),
                 SYNCS_PER_SLICE * Math.max(diskStall, diskStallBefore));
+        if (isRestart && context.currentSince != Context.NEVER && renewalsQueuedAt == Context.NEVER) {
+            onRenewalsQueued();
+        }
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
         if (isNewWindow) {
             windowStartedAt = context.now;

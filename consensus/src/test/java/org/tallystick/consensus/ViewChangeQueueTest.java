@@ -30,7 +30,7 @@ class ViewChangeQueueTest {
                 .skip(1)
                 .filter(partition -> partition.leaderOf(0) == 0)
                 .toList();
-        queue = new ViewChangeQueue(context, new Patience(context, new Accusations(context)));
+        queue = new ViewChangeQueue(context, new Patience(context, new Accusations(context), false));
     }
 
     private void complainOf(List<Partition> partitions) {

@@ -77,8 +77,20 @@ class SlowViewsTest extends Story {
     }
 
     @Test
-    void leadersThatNeedLongToRenewTheirViewsAfterAPowerCutKeepTheirPartitions() {
+    void noLeaderIsBlamedInTheFirstSecondsAfterAPowerCut() {
+        exchange.cutPowerEverywhere();
+        viewsTakeToStart(3 * SECOND);
+        exchange.startAll();
+
+        publishAndWait("release");
+
+        assertThat(exchange.leaderOf(RELEASES)).isEqualTo(NORTH_PORT);
+    }
+
+    @Test
+    void leadersThatHaveManyViewsToRenewKeepTheirPartitions() {
         publishEverywhereAfterAPowerCut(() -> {
+            exchange.runFor(10 * SECOND);
             exchange.network().delay(SECOND / 15, (_, _, _) -> true);
             viewsTakeToStart(3 * SECOND);
         });
@@ -86,15 +98,15 @@ class SlowViewsTest extends Story {
         assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
     }
 
-    /** Returns how long it took from the restart. */
+    /** Returns how long it took from the first publish. */
     private long publishEverywhereAfterAPowerCut(Runnable slowDown) {
         Topic wide = topicOf("wide", PARTITIONS);
         List<PublisherApp> desks = IntStream.range(0, 70)
                 .mapToObj(i -> exchange.publisherAt(i % 7, true))
                 .toList();
         exchange.cutPowerEverywhere();
-        slowDown.run();
         exchange.startAll();
+        slowDown.run();
         long startedAt = nowMicros();
 
         for (int i = 0; i < PARTITIONS; i++) {
