@@ -388,12 +388,10 @@ final class Partition {
      * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.
      */
     void releaseUnproven() {
-        if (awaitsFirstProposal() && leader == context.self()) {
-            // It must not start its view twice, and its base was its own lock.
-            return;
-        }
         Set<Digest> proven = provenBatches();
-        if (chain.backNoMoreThan(proven)) {
+        // A leader must not start its view twice, so it keeps its base until it has proposed it.
+        boolean keepsBase = awaitsFirstProposal() && leader == context.self();
+        if (!keepsBase && chain.backNoMoreThan(proven)) {
             // Without a vote in this view, only the base kept it from preparing a rival of the base.
             isStarted = preparedView == view;
             mayPropose = false;

@@ -130,7 +130,7 @@ class ProgressTest {
             Proposal proposal = firstProposal(partition);
             leader.deliver(0, proposal);
             for (int voter = 1; voter <= 4; voter++) {
-                group.hosts.get(voter).deliver(0, prepare(voter, proposal));
+                group.hosts.get(voter).deliver(0, vote(Phase.PREPARE, voter, proposal));
             }
             group.runFor(SECOND / 100);
         }
@@ -186,6 +186,33 @@ class ProgressTest {
         assertThat(said).noneMatch(statement -> statement instanceof Statement.AskView ask && ask.blames());
     }
 
+    @Test
+    void anIdleLeaderLetsGoOfALockThatTheOthersHaveOutrankedToo() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        for (long view : List.of((long) MEMBERS, MEMBERS + firstViewLedBy(0, partition))) {
+            leader.lie(new Statement.AskView(partition, view, false));
+            group.runFor(2 * SECOND);
+            assertThat(follower.replica.views()).containsEntry(partition, view);
+        }
+        // So that it is not handed the partition back.
+        leader.isUp = false;
+
+        leader.peers().filter(member -> member != 0).forEach(member -> leader.deliver(member, lockOn(proposalOf(MEMBERS, certified))));
+        leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
+        group.runFor(40 * SECOND);
+
+        assertThat(follower.heldBytes).isGreaterThan(Limits.MIB);
+        assertThat(follower.uncertifiedBytes()).isZero();
+    }
+
+    private static long firstViewLedBy(int member, int partition) {
+        return LongStream.range(0, MEMBERS)
+                .filter(view -> Succession.leader(partition, view, MEMBERS) == member)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** The leader has saved up two locks: one on a further batch, and one of a later view on the last certified batch. */
     private int strandTheFollowerWithALock() {
         int partition = partitionsOfTheLeader(1).getFirst();
@@ -227,11 +254,7 @@ class ProgressTest {
         int successor = 3;
         List<Integer> partitions = partitionsOfTheLeader(20);
         for (int partition : partitions) {
-            long view = LongStream.range(1, MEMBERS)
-                    .filter(later -> Succession.leader(partition, later, MEMBERS) == successor)
-                    .findFirst()
-                    .orElseThrow();
-            leader.lie(new Statement.AskView(partition, view, false));
+            leader.lie(new Statement.AskView(partition, firstViewLedBy(successor, partition), false));
         }
         group.runFor(2 * SECOND);
 
@@ -396,8 +419,8 @@ class ProgressTest {
     }
 
     /** A vote as that member would have cast it before it let go of the batch. */
-    private Envelope prepare(int voter, Proposal proposal) {
-        var vote = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+    private Envelope vote(Phase phase, int voter, Proposal proposal) {
+        var vote = new Statement.Vote(phase, proposal.bundle().id(), LeafSet.ALL);
         return Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(vote));
     }
 
@@ -414,12 +437,16 @@ class ProgressTest {
     }
 
     private LockChain lockOn(Proposal proposal) {
+        return proofOn(Phase.PREPARE, proposal);
+    }
+
+    private LockChain proofOn(Phase phase, Proposal proposal) {
         List<SignedVote> votes = IntStream.rangeClosed(1, 5)
                 .mapToObj(voter ->
-                        new SignedVote(LeafSet.ALL, prepare(voter, proposal).endorsementOf(0)))
+                        new SignedVote(LeafSet.ALL, vote(phase, voter, proposal).endorsementOf(0)))
                 .toList();
         var proof = new QuorumProof(
-                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+                phase, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
         return new LockChain(proof, List.of(proposal.entries().getFirst().batch()));
     }
 }
