@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.proof.Phase;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,6 +80,11 @@ final class ViewStarts {
      * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
      */
     void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
+        // Certified batches count against no member, so only the state of the disk bounds them, as in catching up.
+        if (chain.proof().phase() == Phase.ATTEST
+                && (context.isDiskBehind() || !context.diskSpace.mayStore(chain.batches()))) {
+            return;
+        }
         Leaf own = partition.lock().leaf();
         if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
             if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {

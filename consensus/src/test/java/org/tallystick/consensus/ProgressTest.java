@@ -206,6 +206,17 @@ class ProgressTest {
         assertThat(follower.uncertifiedBytes()).isZero();
     }
 
+    @Test
+    void aLiarCannotPushCertifiedBatchesAtAReplicaFasterThanItsDiskTakesThem() {
+        List<Integer> partitions = partitionsOfTheLeader(100);
+        follower.syncMicros = 10 * SECOND;
+
+        partitions.forEach(partition -> leader.deliver(0, proofOn(Phase.ATTEST, firstProposal(partition))));
+        group.runFor(SECOND / 10);
+
+        assertThat(partitions.stream().filter(partition -> follower.height(partition) > 0)).hasSizeBetween(1, 50);
+    }
+
     private static long firstViewLedBy(int member, int partition) {
         return LongStream.range(0, MEMBERS)
                 .filter(view -> Succession.leader(partition, view, MEMBERS) == member)
