@@ -230,7 +230,7 @@ final class Chain {
 
     private Strays strays() {
         if (strays == null) {
-            strays = new Strays(context.custody);
+            strays = new Strays(context);
         }
         return strays;
     }

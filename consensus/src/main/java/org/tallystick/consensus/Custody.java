@@ -15,18 +15,24 @@ final class Custody {
     /** 250 KB a second, which is much less than {@link AbandonedBatches} gets certified. */
     private static final long MICROS_PER_BYTE_WHEN_FULL = 4;
 
+    private static final long ABANDONED_BYTES_PER_MICRO = 8;
+
     private final long maxBytesEach;
     private final long[] byMember;
     private final Pacer[] locksWhenFull;
+    private final Pacer[] abandoned;
 
     Custody(int members, long maxBytesEach) {
         this.maxBytesEach = maxBytesEach;
         byMember = new long[members];
         locksWhenFull = Pacer.several(members, MICROS_PER_BYTE_WHEN_FULL, 1);
+        abandoned = Pacer.several(members, 1, 1);
     }
 
-    boolean hasRoomFor(int member) {
-        return byMember[member] < maxBytesEach;
+    /** Whether to prepare a new batch of this leader's. */
+    boolean hasRoomFor(int member, long now) {
+        long abandonedBytes = Math.max(0, abandoned[member].nextAt() - now) * ABANDONED_BYTES_PER_MICRO;
+        return byMember[member] + abandonedBytes < maxBytesEach;
     }
 
     /**
@@ -34,7 +40,7 @@ final class Custody {
      * each full of different locks could otherwise never gather a quorum for any of them.
      */
     boolean admitsLock(int member, long bytes, long now) {
-        if (hasRoomFor(member)) {
+        if (byMember[member] < maxBytesEach) {
             return true;
         }
         boolean isDue = now >= locksWhenFull[member].nextAt();
@@ -50,6 +56,17 @@ final class Custody {
 
     void release(int member, Batch batch) {
         add(member, -(batch.sizeBytes() + OVERHEAD_BYTES));
+    }
+
+    /**
+     * Releases a batch that will not be certified. Its room comes back at 8 MB a second. No rate counts such batches, so a leader
+     * could otherwise keep its followers' disks so busy with them that they neither proposed nor caught up.
+     */
+    void abandon(int member, Batch batch, long now) {
+        release(member, batch);
+        if (member != NOBODY) {
+            abandoned[member].spend(now, batch.sizeBytes() / ABANDONED_BYTES_PER_MICRO);
+        }
     }
 
     private void add(int member, long bytes) {

@@ -197,7 +197,8 @@ final class Ordering {
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
         if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
             int leader = slot.round.proposer;
-            if (!isNext(chain, slot.batch) || (leader != context.self() && !context.custody.hasRoomFor(leader))) {
+            if (!isNext(chain, slot.batch)
+                    || (leader != context.self() && !context.custody.hasRoomFor(leader, context.now))) {
                 return;
             }
             if (!isValid(partition, slot)) {

@@ -20,11 +20,11 @@ final class Strays {
     /** @param chargedTo see {@link Custody} */
     record Stray(Batch batch, int chargedTo) {}
 
-    private final Custody custody;
+    private final Context context;
     private final Map<Digest, Stray> byHash = new LinkedHashMap<>();
 
-    Strays(Custody custody) {
-        this.custody = custody;
+    Strays(Context context) {
+        this.context = context;
     }
 
     boolean isEmpty() {
@@ -62,7 +62,7 @@ final class Strays {
 
     private void drop(Stray stray) {
         byHash.remove(stray.batch().hash());
-        custody.release(stray.chargedTo(), stray.batch());
+        context.custody.abandon(stray.chargedTo(), stray.batch(), context.now);
     }
 
     /** Drops what can no longer be certified: rivals of the certified chain, and all that was built on them. */

@@ -198,7 +198,9 @@ class ProgressTest {
         // So that it is not handed the partition back.
         leader.isUp = false;
 
-        leader.peers().filter(member -> member != 0).forEach(member -> leader.deliver(member, lockOn(proposalOf(MEMBERS, certified))));
+        leader.peers()
+                .filter(member -> member != 0)
+                .forEach(member -> leader.deliver(member, lockOn(proposalOf(MEMBERS, certified))));
         leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
         group.runFor(40 * SECOND);
 
@@ -214,7 +216,33 @@ class ProgressTest {
         partitions.forEach(partition -> leader.deliver(0, proofOn(Phase.ATTEST, firstProposal(partition))));
         group.runFor(SECOND / 10);
 
-        assertThat(partitions.stream().filter(partition -> follower.height(partition) > 0)).hasSizeBetween(1, 50);
+        assertThat(partitions.stream().filter(partition -> follower.height(partition) > 0))
+                .hasSizeBetween(1, 50);
+    }
+
+    /** They are never certified, so they count against no rate. */
+    @Test
+    void aLeaderCannotKeepAFollowersDiskBusyWithBatchesThatItAbandons() {
+        List<Integer> partitions = partitionsOfTheLeader(60);
+        List<Proposal.Entry> entries = partitions.stream()
+                .map(partition -> firstProposal(partition).entries().getFirst())
+                .toList();
+
+        for (long view = 0; view < 4 * MEMBERS; view += MEMBERS) {
+            for (Proposal.Entry entry : entries) {
+                leader.deliver(0, new Proposal(List.of(new Proposal.Entry(view, entry.batch(), entry.admissions()))));
+                group.runFor(SECOND / 1000);
+            }
+            for (int partition : partitions) {
+                leader.lie(new Statement.AskView(partition, view + MEMBERS, false));
+            }
+            group.runFor(SECOND / 10);
+            assertThat(follower.uncertifiedBytes()).isZero();
+        }
+
+        assertThat(follower.heldBytes).isBetween(60L * Limits.MIB, 75L * Limits.MIB);
+        group.runFor(SECOND);
+        assertThatTheLeaderGetsTheFollowersVote();
     }
 
     private static long firstViewLedBy(int member, int partition) {
