@@ -22,6 +22,7 @@ final class Patience {
 
     private static final long LONGEST_SYNC_MICROS = 60_000_000;
     private static final long WINDOW_MICROS = 3_000_000;
+    private static final long GRACE_MICROS = 6_000_000;
 
     private static final class Leader {
         /** The longest time from a slice's turn to its certificate, in this window and the one before. */
@@ -36,12 +37,11 @@ final class Patience {
     private final Context context;
     private final Accusations accusations;
     private final List<Leader> leaders;
-    private final boolean isRestart;
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
     private long roundTrip;
-    private long renewalsQueuedAt = Context.NEVER;
+    private long graceUntil;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
     private long diskStall;
@@ -49,7 +49,7 @@ final class Patience {
     private long diskStallBefore;
 
     Patience(Context context, Accusations accusations, boolean isRestart) {
-        this.isRestart = isRestart;
+        graceUntil = isRestart ? Long.MAX_VALUE : Context.NEVER;
         this.context = context;
         this.accusations = accusations;
         leaders = IntStream.range(0, context.seat.size())
@@ -82,12 +82,15 @@ final class Patience {
     }
 
     /**
-     * This replica has more views to renew than it may start at once, as after a power cut. The other leaders then probably
-     * have as many, and replacing them would only add to the work. So they get the most patience that measuring could give.
-     * A restart counts as that too, because the queue takes a moment to fill, and nothing has been measured by then.
+     * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. Replacing
+     * leaders would only add to that work, so they get the most patience that measuring could give. This grace begins with a
+     * restart, and lasts for as long as this replica's own renewals keep coming.
+     * A view needs renewing only once, so nobody can draw it out for ever.
      */
-    void onRenewalsQueued() {
-        renewalsQueuedAt = context.now;
+    void onRenewing() {
+        if (context.now < graceUntil) {
+            graceUntil = context.now + GRACE_MICROS;
+        }
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -108,8 +111,8 @@ final class Patience {
         micros = Math.max(
                 Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum),
                 SYNCS_PER_SLICE * Math.max(diskStall, diskStallBefore));
-        if (isRestart && context.currentSince != Context.NEVER && renewalsQueuedAt == Context.NEVER) {
-            onRenewalsQueued();
+        if (context.currentSince != Context.NEVER) {
+            graceUntil = Math.min(graceUntil, context.now + GRACE_MICROS);
         }
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
         if (isNewWindow) {
@@ -144,8 +147,7 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        boolean isRenewing = context.since(renewalsQueuedAt) < 2 * WINDOW_MICROS;
-        long least = isRenewing ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
+        long least = context.now < graceUntil ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
         return partition.timers.backOff(Math.max(micros(), least));
     }
 

@@ -99,10 +99,6 @@ final class ViewChangeQueue {
         change.isDue = true;
     }
 
-    boolean isBackedUp(int leader) {
-        return byLeader.get(leader).size() > UNDER_WAY_PER_LEADER;
-    }
-
     void onTick() {
         isServiceDue = true;
     }

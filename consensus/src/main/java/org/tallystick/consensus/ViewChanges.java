@@ -90,8 +90,8 @@ final class ViewChanges {
     /** Asks for the next view that has the same leader. */
     void renew(Partition partition) {
         plan(partition, partition.view() + context.seat.size());
-        if (partition.needsRenewal() && queue.isBackedUp(context.self())) {
-            patience.onRenewalsQueued();
+        if (partition.needsRenewal()) {
+            patience.onRenewing();
         }
     }
 

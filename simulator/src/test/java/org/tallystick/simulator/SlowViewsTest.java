@@ -70,43 +70,13 @@ class SlowViewsTest extends Story {
 
     @Test
     void slowNodesWithThousandsOfBusyPartitionsGetOverAPowerCut() {
-        long tookMicros = publishEverywhereAfterAPowerCut(
-                () -> exchange.network().slowDownReceivers(SlowViewsTest::microsToTakeIn));
-
-        assertThat(tookMicros).as("twice what the messages cost").isLessThan(30 * SECOND);
-    }
-
-    @Test
-    void noLeaderIsBlamedInTheFirstSecondsAfterAPowerCut() {
-        exchange.cutPowerEverywhere();
-        viewsTakeToStart(3 * SECOND);
-        exchange.startAll();
-
-        publishAndWait("release");
-
-        assertThat(exchange.leaderOf(RELEASES)).isEqualTo(NORTH_PORT);
-    }
-
-    @Test
-    void leadersThatHaveManyViewsToRenewKeepTheirPartitions() {
-        publishEverywhereAfterAPowerCut(() -> {
-            exchange.runFor(10 * SECOND);
-            exchange.network().delay(SECOND / 15, (_, _, _) -> true);
-            viewsTakeToStart(3 * SECOND);
-        });
-
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
-    }
-
-    /** Returns how long it took from the first publish. */
-    private long publishEverywhereAfterAPowerCut(Runnable slowDown) {
         Topic wide = topicOf("wide", PARTITIONS);
         List<PublisherApp> desks = IntStream.range(0, 70)
                 .mapToObj(i -> exchange.publisherAt(i % 7, true))
                 .toList();
         exchange.cutPowerEverywhere();
         exchange.startAll();
-        slowDown.run();
+        exchange.network().slowDownReceivers(SlowViewsTest::microsToTakeIn);
         long startedAt = nowMicros();
 
         for (int i = 0; i < PARTITIONS; i++) {
@@ -114,10 +84,32 @@ class SlowViewsTest extends Story {
         }
         exchange.runUntilAppsAreDone();
 
+        assertThat(nowMicros() - startedAt).as("twice what the messages cost").isLessThan(30 * SECOND);
         assertThat(exchange.count(Milestone.VIEW_CHANGE))
                 .as("about one for each partition")
                 .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
-        return nowMicros() - startedAt;
+    }
+
+    @Test
+    void afterAPowerCutLeadersHaveAGraceForAsLongAsViewsAreBeingRenewed() {
+        Topic wide = topicOf("wide", 35);
+        exchange.cutPowerEverywhere();
+        viewsTakeToStart(4 * SECOND);
+        exchange.startAll();
+
+        for (int i = 0; i < wide.partitionCount(); i++) {
+            // A publisher of its own, as one that has met slow answers holds its messages back.
+            exchange.publisherAt(i % 7, true).publish(wide, i, "trade " + i, 10);
+            if (i % 7 == 6) {
+                exchange.runUntilAppsAreDone();
+            }
+        }
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
+
+        exchange.runFor(3 * SECOND);
+        publish("after the grace");
+        exchange.runFor(3 * SECOND);
+        assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
     }
 
     /** A cold node on a fraction of a core. */
