@@ -54,6 +54,14 @@ final class Deadlines {
 
     /** Call after each change to the partition. */
     void watch(Partition partition) {
+        if (!partition.hasUnfinishedBatches()) {
+            partition.timers.unfinishedSince = Context.NEVER;
+        }
+        // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any
+        // length.
+        if (partition.timers.hasFailedLeaders() && partition.isStarted() && !awaitsCertificate(partition)) {
+            partition.timers.forgetFailedLeaders();
+        }
         if (hasWork(partition)) {
             if (partition.watchIndex < 0) {
                 partition.watchIndex = watched.size();
@@ -115,6 +123,15 @@ final class Deadlines {
         return partition.hasUnfinishedBatches() || !partition.backlogs.isEmpty();
     }
 
+    /** True if it has work that an honest leader would get certified. */
+    private boolean awaitsCertificate(Partition partition) {
+        return partition.hasUnfinishedBatches()
+                || partition.timers.checkpointDueSince != Context.NEVER
+                || partition.backlogs.values().stream()
+                        .anyMatch(backlog -> requests.isNext(partition, backlog.first())
+                                && !requests.isOverItsRate(partition, backlog));
+    }
+
     private void check(Partition partition) {
         long allowed = patience.microsFor(partition);
         boolean isLeaderDown = !peers.isFit(partition.leader());
@@ -151,6 +168,10 @@ final class Deadlines {
                 partition.markChanged();
             }
         }
+        // Only a slice counts against the member. A liar can show a lock that the leader's view has started without.
+        if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader())) {
+            partition.ballots().timedOutAt = context.now;
+        }
         if (partition.hasUnfinishedBatches()) {
             if (partition.timers.unfinishedSince == Context.NEVER) {
                 partition.timers.unfinishedSince = context.now;
@@ -159,9 +180,6 @@ final class Deadlines {
                     && !catchUp.isBehind(partition);
         }
         if (isOverdue) {
-            if (!isLeaderDown && !peers.isQuiet(partition.leader())) {
-                partition.ballots().timedOutAt = context.now;
-            }
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);

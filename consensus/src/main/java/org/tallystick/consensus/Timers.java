@@ -15,6 +15,8 @@ final class Timers {
     long checkpointDueSince = Context.NEVER;
 
     long catchUpReservedUntil = Context.NEVER;
+    /** Bit m is set if member m has had its turn to supply the partition's missing batches. */
+    int fetchedFrom;
 
     long certifiedAt = Context.NEVER;
 
@@ -61,6 +63,14 @@ final class Timers {
     void onCertificate(long now) {
         certifiedAt = now;
         unfinishedSince = Context.NEVER;
+        forgetFailedLeaders();
+    }
+
+    boolean hasFailedLeaders() {
+        return failedLeaders > 0;
+    }
+
+    void forgetFailedLeaders() {
         failedLeaders = 0;
         stretch = 1;
     }
