@@ -227,7 +227,8 @@ class AdmissionTest {
         node.runShard();
 
         assertThat(node.submitted).hasSize(underWay.size() + 1);
-        assertThat(node.serving.shard(0).acknowledgements.sessionsOf(node.bank.publisher())).isEmpty();
+        assertThat(node.serving.shard(0).acknowledgements.sessionsOf(node.bank.publisher()))
+                .isEmpty();
     }
 
     @Test

@@ -183,7 +183,8 @@ public final class LoadProcess {
             clock.readSignals();
             writeStatus(share.size(), seen);
         } catch (IOException e) {
-            seen.error("load process " + process + " (if it is out of files, raise their limit or --load-processes)", e);
+            seen.error(
+                    "load process " + process + " (if it is out of files, raise their limit or --load-processes)", e);
         }
     }
 

@@ -27,7 +27,9 @@ final class OwnUsage {
         // Clients that all change member at once can leave no file to read it with. The next reading makes up for it.
         ProcessUsage usage = ProcessUsage.of(ProcessHandle.current().pid()).orElse(latest);
         var second = new LoadResult.Second(
-                usage.cpuSeconds() - latest.cpuSeconds(), busiest / Math.max(1e9, (double) (now - sampledNanos)), usage.rssMb());
+                usage.cpuSeconds() - latest.cpuSeconds(),
+                busiest / Math.max(1e9, (double) (now - sampledNanos)),
+                usage.rssMb());
         threadNanos = nanosNow;
         latest = usage;
         sampledNanos = now;
