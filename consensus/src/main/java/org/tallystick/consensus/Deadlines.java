@@ -57,9 +57,7 @@ final class Deadlines {
         if (!partition.hasUnfinishedBatches()) {
             partition.timers.unfinishedSince = Context.NEVER;
         }
-        // An idle partition has no certificates, so a liar could lose it again and again, and save up a timeout of any
-        // length.
-        if (partition.timers.hasFailedLeaders() && partition.isStarted() && !awaitsCertificate(partition)) {
+        if (partition.timers.hasFailedLeaders() && partition.isStarted() && !hasOverdueWork(partition)) {
             partition.timers.forgetFailedLeaders();
         }
         if (hasWork(partition)) {
@@ -123,12 +121,19 @@ final class Deadlines {
         return partition.hasUnfinishedBatches() || !partition.backlogs.isEmpty();
     }
 
-    /** True if it has work that an honest leader would get certified. */
-    private boolean awaitsCertificate(Partition partition) {
-        return partition.hasUnfinishedBatches()
-                || partition.timers.checkpointDueSince != Context.NEVER
+    /**
+     * True if work that an honest leader would get certified has waited since before the present leader. The timeout stays long for
+     * just so long. If any certificate restored it, liars could keep it too short by certifying their own slices. If only a certificate
+     * did, a liar could save up a timeout of any length by losing an idle partition again and again.
+     */
+    private boolean hasOverdueWork(Partition partition) {
+        Timers timers = partition.timers;
+        // Records may go on while clocks keep every checkpoint from a quorum.
+        return (timers.isFromBeforeThisLeader(timers.checkpointDueSince) && timers.certifiedAt <= timers.leaderSince)
+                || timers.isFromBeforeThisLeader(timers.unfinishedSince)
                 || partition.backlogs.values().stream()
-                        .anyMatch(backlog -> requests.isNext(partition, backlog.first())
+                        .anyMatch(backlog -> timers.isFromBeforeThisLeader(backlog.since)
+                                && requests.isNext(partition, backlog.first())
                                 && !requests.isOverItsRate(partition, backlog));
     }
 

@@ -20,7 +20,7 @@ final class Timers {
 
     long certifiedAt = Context.NEVER;
 
-    /** The leaders in a row that have had their time and certified nothing. */
+    /** The leaders in a row that have had their time and left work waiting. */
     private int failedLeaders;
 
     private int stretch = 1;
@@ -63,7 +63,6 @@ final class Timers {
     void onCertificate(long now) {
         certifiedAt = now;
         unfinishedSince = Context.NEVER;
-        forgetFailedLeaders();
     }
 
     boolean hasFailedLeaders() {

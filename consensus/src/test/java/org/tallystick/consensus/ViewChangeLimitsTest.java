@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -246,6 +247,37 @@ class ViewChangeLimitsTest {
         publishTo(List.of(PARTITION));
 
         assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(2 * SECOND);
+    }
+
+    /** The liars vote only in their own views. So honest leaders need the slow member, and lying ones do not. */
+    @Test
+    void liarsThatCertifyTheirOwnSlicesDoNotKeepTheTimeoutTooShortForAnothers() {
+        group.createPartitions(MEMBERS);
+        List<Integer> liars = List.of(5, 6);
+        group.hosts.getFirst().syncMicros = 4 * SECOND;
+        for (int member = 0; member < MEMBERS; member++) {
+            boolean isLiar = liars.contains(member);
+            group.hosts.get(member).reaches = (to, message) -> message instanceof Relay
+                    ? !isLiar && !liars.contains(to)
+                    : isLiar || !liars.contains(to) || !(message instanceof Proposal);
+        }
+        publishTo(List.of(PARTITION));
+        BooleanSupplier isLogged = () -> home.log.getOrDefault(PARTITION, List.of()).stream()
+                .flatMap(range -> range.batches().stream())
+                .flatMap(batch -> batch.slices().stream())
+                .anyMatch(slice -> slice.header().publisher().equals(group.publisher(0)));
+
+        for (int i = 0; !isLogged.getAsBoolean() && group.now < 400 * SECOND; i++) {
+            long view = view();
+            int present = Succession.leader(PARTITION, view, MEMBERS);
+            if (liars.contains(present)) {
+                group.hosts.get(present).submit(group.firstSlices(present, PARTITION, IntStream.of(i), new byte[1]));
+            }
+            group.runUntil(() -> view() > view || isLogged.getAsBoolean());
+        }
+
+        assertThat(isLogged.getAsBoolean()).isTrue();
+        assertThat(home.height(PARTITION)).as("with the liars' own batches").isGreaterThan(2);
     }
 
     /** One liar has the home alone ask to renew other partitions. Both join late, so those are fresh again for the next time. */
