@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.Identity;
-import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.PublisherId;
@@ -49,7 +48,7 @@ final class WireExaminer implements ConnectionHandler, AutoCloseable {
         this.self = org.tallystick.transport.Identity.ofApp(
                 app.roster(), app.credential(), app.keys().signing());
         this.node = new Peer.Node(0, member);
-        this.publisher = new PublisherId(app.credential().app(), PublisherOptions.DEFAULT.instance());
+        this.publisher = new PublisherId(app.credential().app(), 0);
         ends.forEach((partition, end) -> acknowledged.put(trial.idOf(partition), end));
         this.partitions = List.copyOf(acknowledged.keySet());
         connect();

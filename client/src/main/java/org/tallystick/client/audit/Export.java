@@ -15,7 +15,8 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -24,6 +25,7 @@ import org.tallystick.ledger.wire.ToNode;
 final class Export {
     private final Auditor auditor;
     private final AuditedLog log;
+    private final PlacementProof placement;
     private final long fromOffset;
     private final long endOffset;
     private final AuditReport report;
@@ -33,9 +35,16 @@ final class Export {
     /** Of what has been written. */
     private final ChainAudit written;
 
-    Export(Auditor auditor, AuditedLog log, long fromOffset, long endOffset, AuditReport report) {
+    Export(
+            Auditor auditor,
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            AuditReport report) {
         this.auditor = auditor;
         this.log = log;
+        this.placement = placement;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
         this.report = report;
@@ -114,7 +123,7 @@ final class Export {
         if (writer == null) {
             Roster roster = auditor.roster();
             epoch = roster.epoch();
-            writer = new ExportWriter(out, Setting.of(roster, log.group()));
+            writer = new ExportWriter(out, Provenance.of(roster, placement, log.partition()));
         }
         if (auditor.roster().epoch() != epoch) {
             throw new ClientException(Failure.TIMED_OUT, "The roster changed during the export. Run it again.");

@@ -3,6 +3,7 @@ package org.tallystick.client.engine;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,12 +17,13 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -76,7 +78,10 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
-        return rangeAt(place, offset).thenApply(range -> {
+        var proven = new CompletableFuture<Topic>();
+        topics.findProven(
+                place.name.topic(), context.requestDeadline(), proven::complete, proven::completeExceptionally);
+        return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
             Batch batch = range.first();
             int index = (int) (offset - batch.header().firstOffset());
             int slice = 0;
@@ -84,12 +89,24 @@ public final class LogQueries {
                 index -= batch.slices().get(slice++).header().count();
             }
             Records records = batch.slices().get(slice).records();
-            return new Receipt(
+            return topics.receipts.make(
                     records.toList().get(index),
                     new MerkleTree(records.hashes()).path(index),
-                    SliceProof.of(range, 0, slice),
-                    context.roster.charterOf(place.group),
-                    EpochProof.chainOf(context.roster));
+                    SliceProof.of(range, 0, slice));
+        });
+    }
+
+    /** The proof of the partition's topic and group, under the present keys of group 0. */
+    public CompletableFuture<PlacementProof> placementOf(TopicPartition name) {
+        return in(name, place -> {
+            var proof = new CompletableFuture<PlacementProof>();
+            topics.findProven(
+                    name.topic(),
+                    topics.receipts.lastRekeying(),
+                    context.requestDeadline(),
+                    topic -> proof.complete(Objects.requireNonNull(topics.receipts.proofOf(place.partition))),
+                    proof::completeExceptionally);
+            return proof;
         });
     }
 
@@ -155,7 +172,10 @@ public final class LogQueries {
 
     /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
     public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
-        var publisher = new PublisherId(context.identity.credential().app(), instance);
+        return lastOf(name, new PublisherId(context.identity.credential().app(), instance));
+    }
+
+    private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
         return in(name, place -> {
             var latest = new LatestSlice(publisher, place.partition);
             return survey(place, latest).thenCompose(answers -> {
@@ -187,7 +207,7 @@ public final class LogQueries {
             TopicPartition name, PublisherEngine publisher, Content ifNone) {
         return in(
                 name,
-                place -> lastOf(name, publisher.id().instance())
+                place -> lastOf(name, publisher.id())
                         .thenCompose(last -> new TakeOver(place, publisher, ifNone)
                                 .attempt(
                                         last,

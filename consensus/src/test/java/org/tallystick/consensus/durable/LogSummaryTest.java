@@ -18,7 +18,8 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -28,6 +29,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 
 class LogSummaryTest {
     private static final int MEMBERS = 3;
@@ -137,13 +139,25 @@ class LogSummaryTest {
                     1,
                     List.of(new Slice(
                             header,
-                            Authorship.sign(GENESIS.hash(), KEYS.signing(), List.of(header))
+                            Authorship.sign(
+                                            GENESIS.hash(),
+                                            Credential.issue(
+                                                    GENESIS.hash(),
+                                                    KEYS.signing(),
+                                                    header.publisher().app()),
+                                            KEYS.signing(),
+                                            List.of(header))
                                     .getFirst(),
                             records))));
         }
         if (now >= summary.checkpointDueAtMillis(retention)) {
             add(Batch.checkpointAfter(
-                    head, 0, 0, now, 1, summary.checkpointAt(now, head, new SequenceTree(List.of()), retention)));
+                    head,
+                    0,
+                    0,
+                    now,
+                    1,
+                    summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE)));
         }
     }
 
