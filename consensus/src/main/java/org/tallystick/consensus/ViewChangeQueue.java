@@ -27,7 +27,6 @@ final class ViewChangeQueue {
     private static final Comparator<Change> ORDER = (one, other) -> {
         int order = Boolean.compare(other.isOfGovernance(), one.isOfGovernance());
         order = order != 0 ? order : Long.compare(one.lastTurnAt, other.lastTurnAt);
-        order = order != 0 ? order : Long.compare(one.fromView, other.fromView);
         return order != 0 ? order : Integer.compare(one.partition.id, other.partition.id);
     };
 

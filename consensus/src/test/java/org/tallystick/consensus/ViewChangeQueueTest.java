@@ -91,7 +91,6 @@ class ViewChangeQueueTest {
     @Test
     void aComplaintThatACertificateHasAnsweredIsNotMade() {
         complainOf(busy);
-        askedAfter(0);
 
         busy.forEach(partition -> partition.timers.onCertificate(context.now + 1));
 

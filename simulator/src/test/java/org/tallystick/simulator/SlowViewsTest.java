@@ -94,7 +94,7 @@ class SlowViewsTest extends Story {
     void afterAPowerCutLeadersHaveAGraceForAsLongAsViewsAreBeingRenewed() {
         Topic wide = topicOf("wide", 35);
         exchange.cutPowerEverywhere();
-        viewsTakeToStart(4 * SECOND);
+        viewsTakeToStart(5 * SECOND);
         exchange.startAll();
 
         for (int i = 0; i < wide.partitionCount(); i++) {
