@@ -169,7 +169,7 @@ final class Deadlines {
             }
         }
         // Only a slice counts against the member. A liar can show a lock that the leader's view has started without.
-        if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader())) {
+        if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader()) && !patience.isInGrace()) {
             partition.ballots().timedOutAt = context.now;
         }
         if (partition.hasUnfinishedBatches()) {

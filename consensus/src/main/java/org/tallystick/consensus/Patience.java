@@ -62,8 +62,9 @@ final class Patience {
     void onCertified(Partition partition, long waitingSince, boolean isTimedFromTheStart) {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
+        // A wait for a planned change counts, as it does for the leader's timer.
         // Capped, so that one outage does not make the replica patient for long after it.
-        long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
+        long since = Math.max(waitingSince, Math.max(partition.timers.leaderSince, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
         if (isTimedFromTheStart) {
@@ -83,14 +84,18 @@ final class Patience {
 
     /**
      * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. Replacing
-     * leaders would only add to that work, so they get the most patience that measuring could give. This grace begins with a
-     * restart, and lasts for as long as this replica's own renewals keep coming.
-     * A view needs renewing only once, so nobody can draw it out for ever.
+     * leaders would only add to that work, so they get the most patience that measuring could give, and a timeout accuses
+     * nobody. This grace begins with a restart, and lasts while partitions keep entering their first view since then. Each does
+     * that only once, so nobody can draw it out for ever.
      */
-    void onRenewing() {
-        if (context.now < graceUntil) {
+    void onFirstViewChange() {
+        if (isInGrace()) {
             graceUntil = context.now + GRACE_MICROS;
         }
+    }
+
+    boolean isInGrace() {
+        return context.now < graceUntil;
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -147,7 +152,7 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        long least = context.now < graceUntil ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
+        long least = isInGrace() ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
         return partition.timers.backOff(Math.max(micros(), least));
     }
 

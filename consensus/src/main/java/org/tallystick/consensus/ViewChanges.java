@@ -90,9 +90,6 @@ final class ViewChanges {
     /** Asks for the next view that has the same leader. */
     void renew(Partition partition) {
         plan(partition, partition.view() + context.seat.size());
-        if (partition.needsRenewal()) {
-            patience.onRenewing();
-        }
     }
 
     /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */
@@ -180,6 +177,9 @@ final class ViewChanges {
         if (toEnter > partition.view()) {
             if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
                 peers.onDeposed(partition.leader(), ballots.timedOutAt > oldestLiveAsk(partition));
+            }
+            if (partition.timers.viewEnteredAt == Context.NEVER) {
+                patience.onFirstViewChange();
             }
             partition.enter(toEnter);
             report(partition);

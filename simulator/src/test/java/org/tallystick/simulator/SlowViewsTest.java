@@ -3,9 +3,13 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.governance.Topic;
@@ -110,6 +114,28 @@ class SlowViewsTest extends Story {
         publish("after the grace");
         exchange.runFor(3 * SECOND);
         assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
+    }
+
+    @Test
+    void aLeaderThatIsLateWithItsRenewalsLosesThosePartitionsButIsNotAccused() {
+        Topic wide = topicOf("wide", 70);
+        exchange.cutPowerEverywhere();
+        exchange.network().block((from, _, message) -> from.member() == NORTH_PORT && message instanceof Envelope);
+        exchange.startAll();
+        Set<Heartbeat> heartbeats = messagesFrom(CUSTOMS, Heartbeat.class);
+        Map<Boolean, List<Integer>> byLateness = IntStream.range(0, wide.partitionCount())
+                .boxed()
+                .collect(Collectors.partitioningBy(i -> exchange.leaderOf(wide.partitionId(i)) == NORTH_PORT));
+        exchange.runFor(2 * SECOND);
+
+        byLateness.get(true).forEach(i -> exchange.publisherAt(CUSTOMS, true).publish(wide, i, "late " + i, 10));
+        for (int i : byLateness.get(false).subList(0, 10)) {
+            desk.publish(wide, i, "prompt " + i, 10);
+            exchange.runFor(3 * SECOND);
+        }
+
+        assertThat(byLateness.get(true)).allMatch(i -> exchange.leaderOf(wide.partitionId(i)) != NORTH_PORT);
+        assertThat(heartbeats).allMatch(heartbeat -> heartbeat.opinion().accused() == 0);
     }
 
     /** A cold node on a fraction of a core. */

@@ -1,0 +1,29 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.RecoveredState;
+
+class LeaderPatienceTest {
+    @Test
+    void theTimeThatSlicesWaitForRenewalsCountsAsTheUsualDelay() {
+        var group = new MemoryGroup(7);
+        group.createPartitions(7);
+        MemoryGroup.Host host = group.hosts.getFirst();
+        var context = new Context(host.seat, Tuning.DEFAULT, 1, 0, host);
+        var partitions = new Partitions(context, RecoveredState.EMPTY);
+        partitions.applyGovernance(host.log.get(0).getFirst().first());
+        var patience = new Patience(context, new Accusations(context), false);
+        patience.update();
+
+        context.now = 450_000;
+        for (Partition partition : partitions.all()) {
+            partition.enter(7);
+            patience.onCertified(partition, 0, false);
+        }
+        patience.update();
+
+        assertThat(patience.micros()).isEqualTo(2 * context.now);
+    }
+}
