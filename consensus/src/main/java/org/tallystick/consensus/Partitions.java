@@ -14,6 +14,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 
@@ -43,6 +44,9 @@ final class Partitions {
         var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
         governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
+        if (governance != null) {
+            governance.placements = catalog.placements();
+        }
         if (governance != null && recovered.counter() == 0 && governance.leader() == context.self()) {
             // So that the next start is not taken for the first again.
             context.outbox.raiseCounter(1);
@@ -145,10 +149,10 @@ final class Partitions {
     }
 
     private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
-        var blank = new RecoveredPartition(id, 0, 0, null, Map.of(), List.of(), null, null, null, null);
+        var blank =
+                new RecoveredPartition(id, 0, 0, null, new SequenceTable(List.of()), List.of(), null, null, null, null);
 
-        var partition =
-                new Partition(context, createdAt, catalog.historyOf(id).orElse(null), stored.getOrDefault(id, blank));
+        var partition = new Partition(context, createdAt, catalog, stored.getOrDefault(id, blank));
         byId.put(id, partition);
         all.add(partition);
         return partition;

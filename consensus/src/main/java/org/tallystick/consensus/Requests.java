@@ -56,12 +56,17 @@ final class Requests {
             if (isLocal(request)) {
                 context.effects.passed(header);
             }
+        } else if (!header.publisher().isValidAt(context.wallMillis)) {
+            refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !context.diskSpace.takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
         } else if (isLocal(request) ? context.diskShares.isFullFor(header) : !context.diskShares.mayPropose(header)) {
             refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
+        } else if (isFull(partition, request)) {
+            // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
+            refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
                 || request.slice().isIssuedAfter(context.epochs.at(partitions.governanceHeightToPropose()))
                 || !partitions.rights.allows(
@@ -292,12 +297,27 @@ final class Requests {
     boolean isNext(Partition partition, Backlog.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
+                && isValidForEveryLeader(publisher)
                 && !isOverQuota(partition, request);
+    }
+
+    /**
+     * An honest leader's clock may differ from this one, and a liar may have moved the chain's time ahead of that. Without this
+     * margin an app could have honest leaders blamed, by sending slices that expire between two clocks.
+     */
+    private boolean isValidForEveryLeader(PublisherId publisher) {
+        long marginMillis = 2 * context.tuning.clockToleranceMillis();
+        return publisher.isValidAt(context.wallMillis - marginMillis)
+                && publisher.isValidAt(context.wallMillis + marginMillis);
+    }
+
+    private boolean isFull(Partition partition, Backlog.Request request) {
+        return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
     }
 
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
     private boolean isOverQuota(Partition partition, Backlog.Request request) {
-        return partition.chain.isFullFor(request.header())
+        return isFull(partition, request)
                 || !partitions
                         .governanceSharesFor(partition, context.wallMillis - context.tuning.clockToleranceMillis())
                         .test(request.submission().slice());
@@ -368,12 +388,17 @@ final class Requests {
     void giveUp(Partition partition, Backlog backlog) {
         for (Backlog.Request request : backlog.byFirstSequence.values()) {
             release(request);
-            refuse(
-                    request,
-                    context.diskShares.isFullFor(request.header())
-                            ? Refusal.OVER_DISK_SHARE
-                            : isOverQuota(partition, request) ? Refusal.OVER_QUOTA : Refusal.SEQUENCE_GAP);
+            refuse(request, reasonToGiveUp(partition, request));
         }
+    }
+
+    private Refusal reasonToGiveUp(Partition partition, Backlog.Request request) {
+        if (context.diskShares.isFullFor(request.header())) {
+            return Refusal.OVER_DISK_SHARE;
+        } else if (isOverQuota(partition, request)) {
+            return Refusal.OVER_QUOTA;
+        }
+        return isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
     }
 
     /** Call once a turn, after its certificates. */

@@ -10,10 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.PublisherNumbers;
 import org.tallystick.storage.journal.RecordCodec;
 
 class PackingTest {
@@ -45,6 +48,19 @@ class PackingTest {
     }
 
     @Test
+    void norUnderAnotherCredentialOfTheSameApp() {
+        Batch batch = traffic.batch(1, 1, new byte[10]);
+        var underAnother = new AppNumbers();
+        underAnother.assign(new AppNumbers.App(Samples.publisher(1), new Signature(new byte[Signature.BYTES])));
+        List<JournalRecord> held = List.of(new JournalRecord.Held(batch));
+
+        assertThat(PackedBatch.unpack(pack(held, underAnother), batch.sizeBytes(), underAnother))
+                .isEqualTo(ByteBuffer.wrap(batch.encode()));
+        assertThatThrownBy(() -> PackedBatch.unpack(pack(held, numbering(1)), batch.sizeBytes(), underAnother))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    @Test
     void theLongestNumbersStillFitWhatAReaderFetches() {
         Batch usual = traffic.batch(1, 1, new byte[10]);
         BatchHeader header = usual.header();
@@ -71,16 +87,36 @@ class PackingTest {
                 .isEqualTo(ByteBuffer.wrap(batch.encode()));
     }
 
-    private static byte[] pack(List<JournalRecord> records, PublisherNumbers publishers) {
+    @Test
+    void neitherNewIdsNorInventedAppsMakeTheNumbersGrowWithoutEnd() {
+        var numbers = new AppNumbers();
+        IntStream.range(0, 1000).forEach(id -> numbers.assign(Samples.appOf(Samples.publisher(id))));
+        assertThat(numbers.all()).hasSize(1);
+
+        IntStream.range(0, 10_000).forEach(app -> numbers.assign(app(3, app)));
+        numbers.assign(app(2, 0));
+
+        assertThat(numbers.all()).hasSize(1 + 4096 + 1);
+        assertThat(numbers.find(app(3, 9_999))).isEqualTo(AppNumbers.UNKNOWN);
+        assertThat(numbers.find(app(2, 0))).isEqualTo(4097);
+    }
+
+    private static byte[] pack(List<JournalRecord> records, AppNumbers apps) {
         var out = new ByteWriter();
-        var codec = new RecordCodec(publishers);
+        var codec = new RecordCodec(apps);
         records.forEach(record -> codec.write(out, record));
         return out.toArray();
     }
 
-    private static PublisherNumbers numbering(int... publishers) {
-        var numbers = new PublisherNumbers();
-        IntStream.of(publishers).forEach(publisher -> numbers.assign(Samples.publisher(publisher)));
+    /** App 1 is the one that the traffic is from. */
+    private static AppNumbers numbering(int... apps) {
+        var numbers = new AppNumbers();
+        IntStream.of(apps).forEach(app -> numbers.assign(app == 1 ? Samples.appOf(Samples.publisher(1)) : app(0, app)));
         return numbers;
+    }
+
+    private static AppNumbers.App app(int member, int number) {
+        return Samples.appOf(new PublisherId(
+                new AppId(member, "app-" + number, Samples.publisher(1).app().keys()), 1));
     }
 }

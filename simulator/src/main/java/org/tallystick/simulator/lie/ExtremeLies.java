@@ -170,6 +170,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         return List.of(
                 new ToNode.Publish(List.of(slice)),
                 new ToNode.SequenceQuery(1, slice.header().publisher(), partition),
+                new ToNode.FinalSequenceQuery(10, slice.header().publisher(), partition),
                 new ToNode.Subscribe(2, List.of(new PartitionHeight(partition, height - 1))),
                 new ToNode.Unsubscribe(List.of(partition)),
                 new ToNode.Credit(range.sizeBytes()),

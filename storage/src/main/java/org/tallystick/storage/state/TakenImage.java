@@ -5,14 +5,14 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.storage.device.SealedFile;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 
 /** A {@link StateImage} on its way to the disk. */
 final class TakenImage {
     private final StateImage.Header header;
-    private final List<PublisherId> publishers;
+    private final List<AppNumbers.App> apps;
     private final List<Batch> governance;
     private final ByteWriter encodedPartitions;
     private final List<PartitionState> partitions;
@@ -21,13 +21,13 @@ final class TakenImage {
     /** @param heights of the partitions' logs when it was taken */
     TakenImage(
             StateImage.Header header,
-            List<PublisherId> publishers,
+            List<AppNumbers.App> apps,
             List<Batch> governance,
             ByteWriter encodedPartitions,
             List<PartitionState> partitions,
             long[] heights) {
         this.header = header;
-        this.publishers = publishers;
+        this.apps = apps;
         this.governance = governance;
         this.encodedPartitions = encodedPartitions;
         this.partitions = partitions;
@@ -40,7 +40,7 @@ final class TakenImage {
 
     void writeTo(SealedFile file) throws IOException {
         file.appendToFooter(header);
-        for (List<? extends Encodable> list : List.of(publishers, governance)) {
+        for (List<? extends Encodable> list : List.of(apps, governance)) {
             file.appendToFooter(out -> out.u32(list.size()));
             for (Encodable item : list) {
                 file.appendToFooter(item);
