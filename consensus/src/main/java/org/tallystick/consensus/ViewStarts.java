@@ -13,6 +13,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** Starts a view that has been entered: its leader finds the base to build on, and each follower fetches that base. */
@@ -79,6 +80,11 @@ final class ViewStarts {
      * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
      */
     void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
+        // Certified batches count against no member, so only the state of the disk bounds them, as in catching up.
+        if (chain.proof().phase() == Phase.ATTEST
+                && (context.isDiskBehind() || !context.diskSpace.mayStore(chain.batches()))) {
+            return;
+        }
         Leaf own = partition.lock().leaf();
         if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
             if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {

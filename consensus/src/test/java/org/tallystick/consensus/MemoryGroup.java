@@ -53,6 +53,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -291,13 +292,22 @@ final class MemoryGroup {
         LogSummary summary = LogSummary.empty(ChainHead.genesis(roster.exchange(), 0));
         summary.add(created.first());
         var governance = new RecoveredPartition(
-                0, 0, 0, created.first().head(), Map.of(), List.of(), null, null, created.certificate(), summary);
+                0,
+                0,
+                0,
+                created.first().head(),
+                new SequenceTable(List.of()),
+                List.of(),
+                null,
+                null,
+                created.certificate(),
+                summary);
         var voted = new RecoveredPartition(
                 prepared.partition(),
                 prepared.view(),
                 prepared.view(),
                 null,
-                Map.of(),
+                new SequenceTable(List.of()),
                 List.of(),
                 prepared,
                 null,

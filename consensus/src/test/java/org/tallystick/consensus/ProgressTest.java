@@ -130,7 +130,7 @@ class ProgressTest {
             Proposal proposal = firstProposal(partition);
             leader.deliver(0, proposal);
             for (int voter = 1; voter <= 4; voter++) {
-                group.hosts.get(voter).deliver(0, prepare(voter, proposal));
+                group.hosts.get(voter).deliver(0, vote(Phase.PREPARE, voter, proposal));
             }
             group.runFor(SECOND / 100);
         }
@@ -186,6 +186,72 @@ class ProgressTest {
         assertThat(said).noneMatch(statement -> statement instanceof Statement.AskView ask && ask.blames());
     }
 
+    @Test
+    void anIdleLeaderLetsGoOfALockThatTheOthersHaveOutrankedToo() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        for (long view : List.of((long) MEMBERS, MEMBERS + firstViewLedBy(0, partition))) {
+            leader.lie(new Statement.AskView(partition, view, false));
+            group.runFor(2 * SECOND);
+            assertThat(follower.replica.views()).containsEntry(partition, view);
+        }
+        // So that it is not handed the partition back.
+        leader.isUp = false;
+
+        leader.peers()
+                .filter(member -> member != 0)
+                .forEach(member -> leader.deliver(member, lockOn(proposalOf(MEMBERS, certified))));
+        leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
+        group.runFor(40 * SECOND);
+
+        assertThat(follower.heldBytes).isGreaterThan(Limits.MIB);
+        assertThat(follower.uncertifiedBytes()).isZero();
+    }
+
+    @Test
+    void aLiarCannotPushCertifiedBatchesAtAReplicaFasterThanItsDiskTakesThem() {
+        List<Integer> partitions = partitionsOfTheLeader(100);
+        follower.syncMicros = 10 * SECOND;
+
+        partitions.forEach(partition -> leader.deliver(0, proofOn(Phase.ATTEST, firstProposal(partition))));
+        group.runFor(SECOND / 10);
+
+        assertThat(partitions.stream().filter(partition -> follower.height(partition) > 0))
+                .hasSizeBetween(1, 50);
+    }
+
+    /** They are never certified, so they count against no rate. */
+    @Test
+    void aLeaderCannotKeepAFollowersDiskBusyWithBatchesThatItAbandons() {
+        List<Integer> partitions = partitionsOfTheLeader(60);
+        List<Proposal.Entry> entries = partitions.stream()
+                .map(partition -> firstProposal(partition).entries().getFirst())
+                .toList();
+
+        for (long view = 0; view < 4 * MEMBERS; view += MEMBERS) {
+            for (Proposal.Entry entry : entries) {
+                leader.deliver(0, new Proposal(List.of(new Proposal.Entry(view, entry.batch(), entry.admissions()))));
+                group.runFor(SECOND / 1000);
+            }
+            for (int partition : partitions) {
+                leader.lie(new Statement.AskView(partition, view + MEMBERS, false));
+            }
+            group.runFor(SECOND / 10);
+            assertThat(follower.uncertifiedBytes()).isZero();
+        }
+
+        assertThat(follower.heldBytes).isBetween(60L * Limits.MIB, 75L * Limits.MIB);
+        group.runFor(SECOND);
+        assertThatTheLeaderGetsTheFollowersVote();
+    }
+
+    private static long firstViewLedBy(int member, int partition) {
+        return LongStream.range(0, MEMBERS)
+                .filter(view -> Succession.leader(partition, view, MEMBERS) == member)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** The leader has saved up two locks: one on a further batch, and one of a later view on the last certified batch. */
     private int strandTheFollowerWithALock() {
         int partition = partitionsOfTheLeader(1).getFirst();
@@ -227,11 +293,7 @@ class ProgressTest {
         int successor = 3;
         List<Integer> partitions = partitionsOfTheLeader(20);
         for (int partition : partitions) {
-            long view = LongStream.range(1, MEMBERS)
-                    .filter(later -> Succession.leader(partition, later, MEMBERS) == successor)
-                    .findFirst()
-                    .orElseThrow();
-            leader.lie(new Statement.AskView(partition, view, false));
+            leader.lie(new Statement.AskView(partition, firstViewLedBy(successor, partition), false));
         }
         group.runFor(2 * SECOND);
 
@@ -396,8 +458,8 @@ class ProgressTest {
     }
 
     /** A vote as that member would have cast it before it let go of the batch. */
-    private Envelope prepare(int voter, Proposal proposal) {
-        var vote = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+    private Envelope vote(Phase phase, int voter, Proposal proposal) {
+        var vote = new Statement.Vote(phase, proposal.bundle().id(), LeafSet.ALL);
         return Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(vote));
     }
 
@@ -414,12 +476,16 @@ class ProgressTest {
     }
 
     private LockChain lockOn(Proposal proposal) {
+        return proofOn(Phase.PREPARE, proposal);
+    }
+
+    private LockChain proofOn(Phase phase, Proposal proposal) {
         List<SignedVote> votes = IntStream.rangeClosed(1, 5)
                 .mapToObj(voter ->
-                        new SignedVote(LeafSet.ALL, prepare(voter, proposal).endorsementOf(0)))
+                        new SignedVote(LeafSet.ALL, vote(phase, voter, proposal).endorsementOf(0)))
                 .toList();
         var proof = new QuorumProof(
-                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+                phase, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
         return new LockChain(proof, List.of(proposal.entries().getFirst().batch()));
     }
 }
