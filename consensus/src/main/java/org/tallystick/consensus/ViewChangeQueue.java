@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.tallystick.ledger.governance.Catalog;
@@ -139,7 +140,7 @@ final class ViewChangeQueue {
                 : partition.isStarted() || partition.view() != change.view;
     }
 
-    private TreeSet<Change> queueOf(Change change) {
+    private Set<Change> queueOf(Change change) {
         return byLeader.get(change.partition.leaderOf(change.view));
     }
 }
