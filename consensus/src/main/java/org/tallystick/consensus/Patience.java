@@ -94,6 +94,11 @@ final class Patience {
         }
     }
 
+    /** The first renewals come in one burst, which holds up heartbeats before any round trip has shown it. */
+    boolean excusesSilence(long silenceMicros) {
+        return isInGrace() && silenceMicros < GRACE_MICROS / 2;
+    }
+
     boolean isInGrace() {
         return context.now < graceUntil;
     }

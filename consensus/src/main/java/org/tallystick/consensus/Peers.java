@@ -123,6 +123,9 @@ final class Peers {
      * just got back in touch, the others get the benefit of the doubt.
      */
     private boolean keepsInTouch(Peer peer) {
+        if (peer.saysFit && patience.excusesSilence(context.since(peer.saidFitAt))) {
+            return true;
+        }
         long fitAt = Math.max(peer.saidFitAt, context.currentSince);
         long silence = patience.silenceMicros();
         boolean isQuorumHeard = context.since(quorumHeardAt) <= silence / 2;
