@@ -287,20 +287,22 @@ final class MemoryGroup {
     /** Its disk holds what {@link #createPartitions} logged, and that vote without its batch. */
     void restartHavingPrepared(int member, Leaf prepared) {
         hosts.get(member).isUp = false;
-        CertifiedRange created =
-                Objects.requireNonNull(hosts.get(member).log.get(0)).getFirst();
+        List<CertifiedRange> ranges =
+                Objects.requireNonNull(hosts.get(member).log.get(0));
+        List<Batch> batches =
+                ranges.stream().flatMap(range -> range.batches().stream()).toList();
         LogSummary summary = LogSummary.empty(ChainHead.genesis(roster.exchange(), 0));
-        summary.add(created.first());
+        batches.forEach(summary::add);
         var governance = new RecoveredPartition(
                 0,
                 0,
                 0,
-                created.first().head(),
+                batches.getLast().head(),
                 new SequenceTable(List.of()),
                 List.of(),
                 null,
                 null,
-                created.certificate(),
+                ranges.getLast().certificate(),
                 summary);
         var voted = new RecoveredPartition(
                 prepared.partition(),
@@ -316,9 +318,7 @@ final class MemoryGroup {
         long counter = Statement.Progress.counterAt(0, wallMillis() + 1);
         hosts.set(
                 member,
-                new Host(
-                        member,
-                        new RecoveredState(counter, false, List.of(), created.batches(), List.of(governance, voted))));
+                new Host(member, new RecoveredState(counter, false, List.of(), batches, List.of(governance, voted))));
     }
 
     void runFor(long micros) {
