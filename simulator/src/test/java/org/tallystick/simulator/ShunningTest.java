@@ -125,7 +125,9 @@ class ShunningTest extends Story {
         assertHappened(Lie.FORGED_SIGNATURE);
         assertThat(timeToPublishIn(its)).isLessThan(200 * MILLISECOND);
         assertThat(indexesLedBy(NORTH_PORT)).isEqualTo(its);
-        assertThat(member(NORTH_PORT).status()).contains("CURRENT");
+        for (int each : List.of(NORTH_PORT, CUSTOMS, SOUTH_PORT, EAST_BANK)) {
+            assertThat(member(each).status()).contains("CURRENT");
+        }
     }
 
     @Test
