@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.tallystick.ledger.governance.Catalog;
@@ -62,7 +63,7 @@ final class ViewChangeQueue {
 
     private final Context context;
     private final Patience patience;
-    private final List<TreeSet<Change>> byLeader;
+    private final List<SortedSet<Change>> byLeader;
     private final Map<Partition, Change> byPartition = new HashMap<>();
 
     private boolean isServiceDue;
@@ -70,7 +71,7 @@ final class ViewChangeQueue {
     ViewChangeQueue(Context context, Patience patience) {
         this.patience = patience;
         this.context = context;
-        byLeader = Stream.generate(() -> new TreeSet<>(ORDER))
+        byLeader = Stream.<SortedSet<Change>>generate(() -> new TreeSet<>(ORDER))
                 .limit(context.seat.size())
                 .toList();
     }
@@ -139,7 +140,7 @@ final class ViewChangeQueue {
                 : partition.isStarted() || partition.view() != change.view;
     }
 
-    private TreeSet<Change> queueOf(Change change) {
+    private SortedSet<Change> queueOf(Change change) {
         return byLeader.get(change.partition.leaderOf(change.view));
     }
 }

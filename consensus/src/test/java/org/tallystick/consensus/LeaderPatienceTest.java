@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.RecoveredState;
 
@@ -13,7 +14,8 @@ class LeaderPatienceTest {
         MemoryGroup.Host host = group.hosts.getFirst();
         var context = new Context(host.seat, Tuning.DEFAULT, 1, 0, host);
         var partitions = new Partitions(context, RecoveredState.EMPTY);
-        partitions.applyGovernance(host.log.get(0).getFirst().first());
+        partitions.applyGovernance(
+                Objects.requireNonNull(host.log.get(0)).getFirst().first());
         var patience = new Patience(context, new Accusations(context), false);
         patience.update();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.RecoveredState;
 
@@ -24,7 +25,8 @@ class ViewChangeQueueTest {
         MemoryGroup.Host host = group.hosts.getFirst();
         context = new Context(host.seat, Tuning.DEFAULT, 1, 0, host);
         var partitions = new Partitions(context, RecoveredState.EMPTY);
-        partitions.applyGovernance(host.log.get(0).getFirst().first());
+        partitions.applyGovernance(
+                Objects.requireNonNull(host.log.get(0)).getFirst().first());
         governance = partitions.all().getFirst();
         busy = partitions.all().stream()
                 .skip(1)
