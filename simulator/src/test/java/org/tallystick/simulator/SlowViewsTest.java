@@ -3,9 +3,8 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
@@ -123,18 +122,24 @@ class SlowViewsTest extends Story {
         exchange.network().block((from, _, message) -> from.member() == NORTH_PORT && message instanceof Envelope);
         exchange.startAll();
         Set<Heartbeat> heartbeats = messagesFrom(CUSTOMS, Heartbeat.class);
-        Map<Boolean, List<Integer>> byLateness = IntStream.range(0, wide.partitionCount())
+        IntPredicate isItsOwn = i -> exchange.leaderOf(wide.partitionId(i)) == NORTH_PORT;
+        List<Integer> late = IntStream.range(0, wide.partitionCount())
+                .filter(isItsOwn)
                 .boxed()
-                .collect(Collectors.partitioningBy(i -> exchange.leaderOf(wide.partitionId(i)) == NORTH_PORT));
+                .toList();
+        int[] prompt = IntStream.range(0, wide.partitionCount())
+                .filter(isItsOwn.negate())
+                .limit(10)
+                .toArray();
         exchange.runFor(2 * SECOND);
 
-        byLateness.get(true).forEach(i -> exchange.publisherAt(CUSTOMS, true).publish(wide, i, "late " + i, 10));
-        for (int i : byLateness.get(false).subList(0, 10)) {
+        late.forEach(i -> exchange.publisherAt(CUSTOMS, true).publish(wide, i, "late " + i, 10));
+        for (int i : prompt) {
             desk.publish(wide, i, "prompt " + i, 10);
             exchange.runFor(3 * SECOND);
         }
 
-        assertThat(byLateness.get(true)).allMatch(i -> exchange.leaderOf(wide.partitionId(i)) != NORTH_PORT);
+        assertThat(late).hasSize(10).noneMatch(isItsOwn::test);
         assertThat(heartbeats).allMatch(heartbeat -> heartbeat.opinion().accused() == 0);
     }
 
