@@ -264,7 +264,9 @@ final class Ordering {
     private void commit(Partition partition, Slot slot, Proofs proofs) {
         boolean shouldAttest = !slot.isAttested && partition.maySpeak();
         boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
-        if ((!shouldAttest && !isCertified) || (!slot.isPrepared && !context.diskSpace.mayStore(List.of(slot.batch)))) {
+        if ((!shouldAttest && !isCertified)
+                || context.recovery.enacted().givesUp(slot.leaf)
+                || (!slot.isPrepared && !context.diskSpace.mayStore(List.of(slot.batch)))) {
             return;
         }
         // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.

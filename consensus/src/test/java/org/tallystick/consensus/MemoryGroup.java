@@ -115,7 +115,7 @@ final class MemoryGroup {
         latest = roster;
         credential =
                 Credential.issue(roster.exchange(), authorities.getFirst(), new AppId(0, "app", appKeys.publicKeys()));
-        IntStream.range(0, size).forEach(member -> hosts.add(new Host(member)));
+        IntStream.range(0, size).forEach(member -> hosts.add(new Host(member, RecoveredState.EMPTY)));
         runUntil(() -> hosts.stream().allMatch(host -> host.replica.status().standing() == Standing.CURRENT));
     }
 
@@ -280,13 +280,16 @@ final class MemoryGroup {
     }
 
     void wipeAndRestart(int member) {
+        restartFrom(member, RecoveredState.EMPTY);
+    }
+
+    void restartFrom(int member, RecoveredState disk) {
         hosts.get(member).isUp = false;
-        hosts.set(member, new Host(member));
+        hosts.set(member, new Host(member, disk));
     }
 
     /** Its disk holds what {@link #createPartitions} logged, and that vote without its batch. */
     void restartHavingPrepared(int member, Leaf prepared) {
-        hosts.get(member).isUp = false;
         List<CertifiedRange> ranges =
                 Objects.requireNonNull(hosts.get(member).log.get(0));
         List<Batch> batches =
@@ -316,9 +319,15 @@ final class MemoryGroup {
                 null,
                 null);
         long counter = Statement.Progress.counterAt(0, wallMillis() + 1);
-        hosts.set(
+        restartFrom(
                 member,
-                new Host(member, new RecoveredState(counter, false, List.of(), batches, List.of(governance, voted))));
+                new RecoveredState(
+                        counter,
+                        false,
+                        List.of(),
+                        batches,
+                        List.of(governance, voted),
+                        JournalRecord.RecoveryStatus.NONE));
     }
 
     void runFor(long micros) {
@@ -364,15 +373,11 @@ final class MemoryGroup {
         private final Notary notary;
         private long wakeAt = Long.MAX_VALUE;
 
-        Host(int member) {
-            this(member, RecoveredState.EMPTY);
-        }
-
-        Host(int member, RecoveredState recovered) {
+        Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
             notary = new Notary(seat, keys.get(member).signing(), this::sync);
-            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), recovered, this);
+            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), disk, this);
             later(0, () -> {});
         }
 

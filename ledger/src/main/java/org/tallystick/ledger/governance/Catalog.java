@@ -38,6 +38,7 @@ public final class Catalog {
     private final Rules rules;
     private final GovernanceShares shares = new GovernanceShares(this);
     private final Revocations revocations = new Revocations();
+    private final RecoveryLog recoveries = new RecoveryLog();
     private final PublisherRules publisherRules = new PublisherRules();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
@@ -84,6 +85,7 @@ public final class Catalog {
             case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
             case Propose.TYPE -> parse(record, Propose::read, decisions::open);
             case Vote.TYPE -> parse(record, Vote::read, decisions::vote);
+            case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
             default -> "it is no governance command";
         };
     }
@@ -179,6 +181,10 @@ public final class Catalog {
 
     public Revocations revocations() {
         return revocations;
+    }
+
+    public RecoveryLog recoveries() {
+        return recoveries;
     }
 
     public Placements placements() {
