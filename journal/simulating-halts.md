@@ -61,6 +61,13 @@ the serving code. It leaves out the store, and the node's queues are not simulat
 **The liars pause less.** They used to pause for any honest member with a damaged disk, if the others were no quorum. Now the member must
 really have lost a vote. The storm's leftovers have one deadline instead of three in a row, and the liars go on changing victims in the calm.
 
+## What else it found
+
+A leader proposed in a new partition before it had signed any envelope, and its disk was then wiped. No peer had a counter to show it, so it
+proposed a rival for the same height, as a liar does. The simulator could have ruled that wipe out, as a rollback that nobody can see. Instead
+the first proposal in a view now waits for an envelope, and not only for a sync. A node that has voted since the partition was created
+has sent one already. The story is `FirstProposalTest`.
+
 ## Where the checks were wrong
 
 - The check on expiry waited until a topic had no records at all. The liar's app now publishes valid ones for ever, so the check is

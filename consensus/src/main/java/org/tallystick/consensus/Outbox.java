@@ -33,6 +33,8 @@ final class Outbox {
     private List<JournalRecord> records = new ArrayList<>();
     private long counter;
     private long flushesDone;
+    private long lastFlushWithEnvelope;
+    private boolean isEnvelopeWanted;
     private long waitingBytes;
     private long flushingBytes;
     private boolean isFlushing;
@@ -70,6 +72,16 @@ final class Outbox {
         }
     }
 
+    /** The next flush makes an envelope, even if it holds nothing but the counter. */
+    void sayCounter() {
+        isEnvelopeWanted = true;
+    }
+
+    /** True once that flush or a later one has made an envelope. Its counter lets peers show a disk from before that it is old. */
+    boolean hasSignedSince(long flush) {
+        return lastFlushWithEnvelope >= flush;
+    }
+
     /** What has been recorded does not linger, as something waits for it. */
     void hurry() {
         lingerUntil = Context.NEVER;
@@ -102,15 +114,16 @@ final class Outbox {
         return flushesDone + (isFlushing ? 2 : 1);
     }
 
-    void onFlushed() {
+    void onFlushed(boolean madeEnvelope) {
         flushesDone++;
+        lastFlushWithEnvelope = madeEnvelope ? flushesDone : lastFlushWithEnvelope;
         isFlushing = false;
         flushingBytes = 0;
     }
 
     /** Starts a flush if one is due. Returns when to call again. */
     long flushIfDue(long now, long wallMillis) {
-        boolean hasNews = !statements.isEmpty() || !voting.isEmpty();
+        boolean hasNews = isEnvelopeWanted || !statements.isEmpty() || !voting.isEmpty();
         if (isFlushing || (!hasNews && records.isEmpty() && witnessed.isEmpty())) {
             return Long.MAX_VALUE;
         }
@@ -154,6 +167,10 @@ final class Outbox {
             taken.add(statement);
         }
         statements.clear();
+        if (isEnvelopeWanted && taken.isEmpty()) {
+            taken.add(new Statement.Progress(counter, boot));
+        }
+        isEnvelopeWanted = false;
         return taken;
     }
 }

@@ -33,7 +33,10 @@ final class Proposer {
     private final Ordering ordering;
     private final Requests requests;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
-    /** Ready but for a sync. Without it, a power cut could make this leader propose one height twice, as a liar does. */
+    /**
+     * Ready but for a sync and its envelope. Without the sync a power cut, and without the envelope a lost disk, could make this
+     * leader propose one height twice, as a liar does.
+     */
     private final List<Partition> unsynced = new ArrayList<>();
 
     private final Pacer pacer;
@@ -91,7 +94,8 @@ final class Proposer {
         int bytes = 0;
         while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
             Partition partition = ready.removeFirst();
-            if (context.outbox.flushesDone() < partition.viewSyncedByFlush) {
+            if (!context.outbox.hasSignedSince(partition.viewSyncedByFlush)) {
+                context.outbox.sayCounter();
                 unsynced.add(partition);
                 continue;
             }
