@@ -66,7 +66,7 @@ really have lost a vote. The storm's leftovers have one deadline instead of thre
 A leader proposed in a new partition before it had signed any envelope, and its disk was then wiped. No peer had a counter to show it, so it
 proposed a rival for the same height, as a liar does. The simulator could have ruled that wipe out, as a rollback that nobody can see. Instead
 the first proposal in a view now waits for an envelope, and not only for a sync. A node that has voted since the partition was created
-has sent one already. The story is `FirstProposalTest`.
+has sent one already. The story is `NewExchangeTest`.
 
 ## Where the checks were wrong
 

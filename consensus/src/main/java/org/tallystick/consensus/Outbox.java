@@ -33,8 +33,11 @@ final class Outbox {
     private List<JournalRecord> records = new ArrayList<>();
     private long counter;
     private long flushesDone;
-    private long lastFlushWithEnvelope;
-    private boolean isEnvelopeWanted;
+    // The last flush with an envelope that was started, and the last that is done.
+    private long signingFlush;
+    private long signedFlush;
+    private boolean owesCounter;
+
     private long waitingBytes;
     private long flushingBytes;
     private boolean isFlushing;
@@ -72,16 +75,6 @@ final class Outbox {
         }
     }
 
-    /** The next flush makes an envelope, even if it holds nothing but the counter. */
-    void sayCounter() {
-        isEnvelopeWanted = true;
-    }
-
-    /** True once that flush or a later one has made an envelope. Its counter lets peers show a disk from before that it is old. */
-    boolean hasSignedSince(long flush) {
-        return lastFlushWithEnvelope >= flush;
-    }
-
     /** What has been recorded does not linger, as something waits for it. */
     void hurry() {
         lingerUntil = Context.NEVER;
@@ -105,6 +98,12 @@ final class Outbox {
         return isFlushing ? now - flushStartedAt : 0;
     }
 
+    /** True once that flush or a later one has sent an envelope. Otherwise it sees to one, if need be with the counter alone. */
+    boolean ensureSignedSince(long flush) {
+        owesCounter |= signingFlush < flush;
+        return signedFlush >= flush;
+    }
+
     long flushesDone() {
         return flushesDone;
     }
@@ -114,16 +113,17 @@ final class Outbox {
         return flushesDone + (isFlushing ? 2 : 1);
     }
 
-    void onFlushed(boolean madeEnvelope) {
+    void onFlushed() {
         flushesDone++;
-        lastFlushWithEnvelope = madeEnvelope ? flushesDone : lastFlushWithEnvelope;
+        signedFlush = signingFlush;
         isFlushing = false;
         flushingBytes = 0;
     }
 
     /** Starts a flush if one is due. Returns when to call again. */
     long flushIfDue(long now, long wallMillis) {
-        boolean hasNews = isEnvelopeWanted || !statements.isEmpty() || !voting.isEmpty();
+        boolean hasStatements = !statements.isEmpty() || !voting.isEmpty();
+        boolean hasNews = hasStatements || owesCounter;
         if (isFlushing || (!hasNews && records.isEmpty() && witnessed.isEmpty())) {
             return Long.MAX_VALUE;
         }
@@ -131,12 +131,16 @@ final class Outbox {
         if (!hasNews && now < lingerUntil && !isBacklogged()) {
             return lingerUntil;
         }
-        if (hasNews) {
+        if (hasStatements) {
             // Every envelope costs each peer a signature check and a wake-up, however little is in it.
             if (now < pacer.nextAt()) {
                 return pacer.nextAt();
             }
             pacer.spend(now);
+        }
+        // The counter alone is owed at most once for each new topic or view, so it need not slow the votes that follow.
+        if (hasNews) {
+            signingFlush = flushesDone + 1;
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one.
             raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
         }
@@ -166,11 +170,11 @@ final class Outbox {
             }
             taken.add(statement);
         }
-        statements.clear();
-        if (isEnvelopeWanted && taken.isEmpty()) {
+        if (owesCounter && taken.isEmpty()) {
             taken.add(new Statement.Progress(counter, boot));
         }
-        isEnvelopeWanted = false;
+        owesCounter = false;
+        statements.clear();
         return taken;
     }
 }

@@ -104,10 +104,6 @@ final class Partitions {
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
             partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
             partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
-            if (partition.mayPropose && partition.maySpeak()) {
-                // Its first proposal needs an envelope, and the first message should not have to wait for that.
-                context.outbox.sayCounter();
-            }
         }
         rights.onLearned(batch.height());
         rates.onGovernance();

@@ -34,8 +34,8 @@ final class Proposer {
     private final Requests requests;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
     /**
-     * Ready but for a sync and its envelope. Without the sync a power cut, and without the envelope a lost disk, could make this
-     * leader propose one height twice, as a liar does.
+     * Ready but for a sync and its envelope. Without the sync, a power cut could make this leader propose one height twice, as a
+     * liar does. Without the envelope so could a lost disk, since no peer would have a counter by which to show the loss.
      */
     private final List<Partition> unsynced = new ArrayList<>();
 
@@ -94,8 +94,7 @@ final class Proposer {
         int bytes = 0;
         while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
             Partition partition = ready.removeFirst();
-            if (!context.outbox.hasSignedSince(partition.viewSyncedByFlush)) {
-                context.outbox.sayCounter();
+            if (!context.outbox.ensureSignedSince(partition.viewSyncedByFlush)) {
                 unsynced.add(partition);
                 continue;
             }

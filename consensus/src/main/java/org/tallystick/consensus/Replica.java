@@ -234,7 +234,7 @@ public final class Replica {
 
     /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
     public void onFlushed(List<Envelope> envelopes) {
-        context.outbox.onFlushed(!envelopes.isEmpty());
+        context.outbox.onFlushed();
         proposer.onFlushed();
         if (follower != null) {
             follower.onFlushed();

@@ -11,7 +11,7 @@ import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
 /** A new exchange, in which nobody has voted yet. */
-class FirstProposalTest {
+class NewExchangeTest {
     private final SimulatedExchange exchange = new SimulatedExchange(
             new World(1, Boolean.getBoolean("trace") ? System.out::println : null), 7, Tuning.DEFAULT);
 
