@@ -104,7 +104,7 @@ public final class Simulation {
 
     /**
      * The real timers, except that leadership may be handed back soon enough to happen within a storm. The limit on
-     * uncertified batches may be a thousandth of the real one, which takes gigabytes and a minute of CPU to reach.
+     * uncertified batches may be a tiny part of the real one, which takes gigabytes and a minute of CPU to reach.
      */
     private static Tuning drawTuning(Dice dice, boolean hasSmallLimit) {
         Tuning real = Tuning.DEFAULT;
@@ -115,7 +115,7 @@ public final class Simulation {
                 real.minPatienceMicros(),
                 dice.nextBoolean() ? real.probationMicros() : 2 * World.SECOND,
                 real.clockToleranceMillis(),
-                hasSmallLimit ? dice.anyScale(4 * Limits.KIB, 64 * Limits.KIB) : real.uncertifiedBytes());
+                hasSmallLimit ? dice.anyScale(Limits.KIB, 32 * Limits.KIB) : real.uncertifiedBytes());
     }
 
     private void run() {

@@ -60,7 +60,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     ExtremeLies(Liar liar) {
         this.liar = liar;
         this.gang = liar.gang;
-        mutator = new Mutator(gang.dice, this);
+        mutator = new Mutator(gang.dice, gang.founders.size(), this);
     }
 
     @Override
@@ -70,7 +70,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         if (!message.equals(lastSaid) || !isSameForAll) {
             lastSaid = message;
             isSameForAll = gang.dice.nextBoolean();
-            lastMutant = liar.wants(Lie.EXTREME_FIELD) && gang.dice.chance(SHARE_OF_MESSAGES)
+            lastMutant = liar.wants(Lie.EXTREME_FIELD) && gang.dice.chance(shareOf(message))
                     ? mutator.mutate(message, PeerMessage::read).orElse(null)
                     : null;
         }
@@ -84,6 +84,11 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
             gang.back(proposal.bundle());
         }
         return insteadOrBeside(message, mutant);
+    }
+
+    /** Proposals are rare, have the most fields, and are looked into only while they are the next. */
+    private static double shareOf(PeerMessage message) {
+        return message instanceof Proposal ? 3 * SHARE_OF_MESSAGES : SHARE_OF_MESSAGES;
     }
 
     /** A replica that is changing a view is in its rarest states, so that is a good time for a volley. */

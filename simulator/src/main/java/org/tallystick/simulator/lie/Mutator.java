@@ -26,6 +26,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.Dice;
 
 /**
@@ -50,9 +51,12 @@ final class Mutator {
     private static final List<Integer> LARGEST_INTS = List.of(Integer.MAX_VALUE, 0xffff, 0xff);
 
     private final Dice dice;
+    private final int members;
     private final Keys keys;
 
-    Mutator(Dice dice, Keys keys) {
+    /** @param members the first number that is no member's, which is an extreme of its own */
+    Mutator(Dice dice, int members, Keys keys) {
+        this.members = members;
         this.dice = dice;
         this.keys = keys;
     }
@@ -120,7 +124,7 @@ final class Mutator {
     private @Nullable Supplier<Object> extremeOf(Object value) {
         return switch (value) {
             case Long real -> () -> dice.oneOf(List.of(0L, 1L, real - 1, real + 1, dice.oneOf(LARGEST_LONGS)));
-            case Integer real -> () -> dice.oneOf(List.of(0, 1, real - 1, real + 1, dice.oneOf(LARGEST_INTS)));
+            case Integer real -> () -> dice.oneOf(List.of(0, 1, real - 1, real + 1, members, dice.oneOf(LARGEST_INTS)));
             case Boolean real -> () -> !real;
             case Enum<?> real ->
                 () -> dice.oneOf(List.of(real.getDeclaringClass().getEnumConstants()));
@@ -136,6 +140,10 @@ final class Mutator {
 
     private void collectFromPublisher(
             PublisherId id, UnaryOperator<Object> replace, Map<String, List<Supplier<Object>>> fields) {
+        collectFromRecord(
+                id.app(),
+                other -> replace.apply(new PublisherId((AppId) other, id.instance(), id.expiresAtMillis())),
+                fields);
         collect(
                 "instance",
                 id.instance(),
@@ -154,8 +162,15 @@ final class Mutator {
         collectFromRecord(entry, replace, fields);
         if (!entry.admissions().isEmpty()) {
             collectFromOwnSlice(
-                    entry.batch().partition(), own -> replace.apply(Forger.extended(entry, (Submission) own)), fields);
+                    entry.batch().partition(),
+                    own -> replace.apply(withOrWithoutAdmissions(Forger.extended(entry, (Submission) own))),
+                    fields);
         }
+    }
+
+    /** A batch that poses as inherited has no admissions, so its slices reach the replica uninspected. */
+    private Proposal.Entry withOrWithoutAdmissions(Proposal.Entry entry) {
+        return dice.nextBoolean() ? entry : new Proposal.Entry(entry.view(), entry.batch(), List.of());
     }
 
     private void collectFromBatch(

@@ -85,10 +85,12 @@ public final class RogueApp {
         return headerOf(instances++, partition, firstSequence, records);
     }
 
-    /** A valid slice, which anybody may now log. */
+    /** A valid slice, which anybody may now log. If the header names another app, it is a forgery. */
     Submission signed(SliceHeader header, Records records) {
         Submission submission = submission(header, records, true, _ -> true);
-        stage.chronicle().add(submission);
+        if (header.publisher().app().equals(app.credential().app())) {
+            stage.chronicle().add(submission);
+        }
         return submission;
     }
 
