@@ -147,10 +147,7 @@ final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         int epoch = context.epochs.at(governanceHeight);
         Checkpoint checkpoint = Checkpoints.mayPropose(context, partition, governanceHeight)
-                ? partition.chain.checkpointAt(
-                        context.wallMillis,
-                        partition.retentionAt(governanceHeight),
-                        context.epochs.beginningAt(governanceHeight))
+                ? partition.checkpointAt(context.wallMillis, governanceHeight)
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(
@@ -191,9 +188,10 @@ final class Proposer {
         var chosen = new ArrayList<Submission>();
         int bytes = 0;
         Sequences sequences = partition.chain.sequences();
-        Sequences.Trial quotas = sequences.trial();
         Predicate<Slice> fitsShares = partitions.governanceSharesFor(partition, context.wallMillis);
         long governanceHeight = governanceHeightFor(partition);
+        Sequences.Trial trial = sequences.trial(
+                Math.max(context.wallMillis, partition.chain.tip().timeMillis()), governanceHeight);
         for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
             SequenceState state = sequences.atTip(entry.getKey());
             Backlog.Request next;
@@ -201,7 +199,7 @@ final class Proposer {
                     && state.isFollowedBy(next.header())) {
                 if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
                         || !fitsShares.test(next.submission().slice())
-                        || !quotas.admit(next.header())) {
+                        || !trial.admit(next.header())) {
                     break;
                 }
                 bytes += next.submission().sizeBytes();

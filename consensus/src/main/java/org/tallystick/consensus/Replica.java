@@ -403,6 +403,11 @@ public final class Replica {
                 .toList();
     }
 
+    /** By member. */
+    public List<PublisherIdsInUse> publisherIdsInUse() {
+        return PublisherIdsInUse.in(partitions.all(), context.seat.size());
+    }
+
     public Leadership leadership() {
         return Leadership.of(partitions.all());
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.inspect.Verdict;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 
@@ -42,6 +43,7 @@ class UntaggedSlicesTest {
     @ValueSource(booleans = {false, true})
     void aLyingHomesFloodPassesALeaderAFewSlicesAtATimeAndGetsNobodyBlamed(boolean isShownToAll) {
         group.createPartitions(2);
+        group.enact(new SetPublisherBudget("topic", 2 * FLOOD_SLICES));
         int[] mostUnderWay = {0};
         int[] proposed = {0};
         MemoryGroup.Host leader = group.hosts.get(LEADER);

@@ -41,7 +41,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.SequenceTree;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
@@ -141,7 +141,7 @@ final class FakeNode implements ServingHost, ShardThread {
     void restart() {
         List<RecoveredPartition> partitions = heads.values().stream()
                 .map(head -> new RecoveredPartition(
-                        head.partition(), 0, 0, head, Map.of(), List.of(), null, null, null, null))
+                        head.partition(), 0, 0, head, new SequenceTable(List.of()), List.of(), null, null, null, null))
                 .toList();
         var recovered = new RecoveredState(0, false, List.of(), governance, partitions);
         serving = new Serving(seat, recovered, inspector, history, this, List.of(this));
@@ -165,11 +165,25 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     Submission slice(App app, SigningKey signer, int partition, long firstSequence, Records records) {
-        var header = new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root());
-        Authorship authorship = Authorship.sign(seat.roster().exchange(), signer, List.of(header))
+        return signed(
+                app,
+                signer,
+                new SliceHeader(app.publisher(), partition, 0, firstSequence, records.count(), records.root()),
+                records);
+    }
+
+    /** The first slice of an ID with this expiry, in partition 1. */
+    Submission expiringSlice(App app, long expiresAtMillis) {
+        var records = Records.of(List.of(new byte[1]));
+        var publisher = new PublisherId(app.credential().app(), 0, expiresAtMillis);
+        return signed(app, app.keys().signing(), new SliceHeader(publisher, 1, 0, 0, 1, records.root()), records);
+    }
+
+    private Submission signed(App app, SigningKey signer, SliceHeader header, Records records) {
+        Authorship authorship = Authorship.sign(seat.roster().exchange(), app.credential(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        return new Submission(slice, Admission.of(app.credential(), List.of(), slice));
+        return new Submission(slice, Admission.of(List.of(), slice));
     }
 
     /** Adds this node's tag. It takes only so many slices a second without one. */
@@ -182,7 +196,7 @@ final class FakeNode implements ServingHost, ShardThread {
                         app.credential().app())
                 .orElseThrow();
         List<TagKey> keys = Collections.nCopies(seat.size(), key);
-        return untagged -> new Submission(untagged.slice(), Admission.of(app.credential(), keys, untagged.slice()));
+        return untagged -> new Submission(untagged.slice(), Admission.of(keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {
@@ -251,7 +265,7 @@ final class FakeNode implements ServingHost, ShardThread {
         if (before.isEmpty()) {
             return Snapshot.empty(ChainHead.genesis(seat.roster().exchange(), partition));
         }
-        var sequences = new SequenceTree(FakeHistory.sequencesOf(before));
+        var sequences = new SequenceTable(FakeHistory.sequencesOf(before));
         Digest historyRoot = MerkleTree.rootOf(before.stream().map(Batch::hash).toList());
         return new Snapshot(before.getLast().head(), 0, historyRoot, sequences.size(), sequences.root());
     }

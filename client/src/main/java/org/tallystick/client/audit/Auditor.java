@@ -25,6 +25,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
@@ -66,14 +67,20 @@ public final class Auditor {
     /**
      * Writes the batches that hold these offsets, as far as the log has come and has not expired.
      *
+     * @param placement the proof of the log's topic, from {@code TallyClient.placementOf}
      * @param report hears of the members that were passed over
      * @return what the file proves, or null if the log holds none of these offsets and nothing was written
      * @throws ClientException if no member serves it
      */
     public ChainAudit.@Nullable Extent export(
-            AuditedLog log, long fromOffset, long endOffset, OutputStream out, AuditReport report)
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            OutputStream out,
+            AuditReport report)
             throws IOException, InterruptedException {
-        return new Export(this, log, fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
+        return new Export(this, log, placement, fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {

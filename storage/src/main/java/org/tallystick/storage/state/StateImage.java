@@ -7,7 +7,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 
 /** All that the journal added up to after one frame: the contents of a state file. */
@@ -16,7 +16,7 @@ public final class StateImage {
             new StateImage(new Header(FrameHeader.NONE, 0, false, 0, List.of()), List.of(), List.of(), List.of());
 
     final Header header;
-    final List<PublisherId> publishers;
+    final List<AppNumbers.App> apps;
     final List<Batch> governance;
     final List<PartitionImage> partitions;
 
@@ -46,9 +46,9 @@ public final class StateImage {
         }
     }
 
-    StateImage(Header header, List<PublisherId> publishers, List<Batch> governance, List<PartitionImage> partitions) {
+    StateImage(Header header, List<AppNumbers.App> apps, List<Batch> governance, List<PartitionImage> partitions) {
         this.header = header;
-        this.publishers = publishers;
+        this.apps = apps;
         this.governance = governance;
         this.partitions = partitions;
     }
@@ -59,11 +59,11 @@ public final class StateImage {
 
     static StateImage read(ByteReader in) {
         Header header = Header.read(in);
-        List<PublisherId> publishers = in.list(Integer.MAX_VALUE, PublisherId::read);
+        List<AppNumbers.App> apps = in.list(Integer.MAX_VALUE, AppNumbers.App::read);
         return new StateImage(
                 header,
-                publishers,
+                apps,
                 in.list(Integer.MAX_VALUE, Batch::read),
-                in.list(Integer.MAX_VALUE, _ -> PartitionImage.read(in, publishers.size())));
+                in.list(Integer.MAX_VALUE, PartitionImage::read));
     }
 }
