@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,8 +23,13 @@ import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.Refusal;
 
 /** No member's apps, even with a lying home and leader, can take more than their share of the governance log or the disks (P9). */
@@ -159,6 +165,30 @@ class SharesTest {
 
         assertThat(witness.heldBytes).isBetween(100L * Limits.MIB, 135L * Limits.MIB);
         publish(group.newApp(BANK, "payments"), 2, 0, MEBIBYTE);
+    }
+
+    /** A proposal may come without admissions, and so without credentials, since that is how a view's inherited batch comes. */
+    @ParameterizedTest
+    @ValueSource(ints = {MEMBERS, 255})
+    void aProposedSliceOfAMemberThatDoesNotExistStopsNoReplica(int nobody) {
+        group.createPartitions(MEMBERS);
+        Slice real = group.newApp(LIAR, "app").slice(LIAR, 0, TINY).slice();
+        var publisher = new PublisherId(
+                new AppId(nobody, "app", real.header().publisher().app().keys()), 0);
+        var header = new SliceHeader(publisher, LIAR, 0, 0, 1, real.records().root());
+        Batch batch = Batch.after(
+                ChainHead.genesis(group.roster.exchange(), LIAR),
+                0,
+                0,
+                group.wallMillis(),
+                witness.height(GOVERNANCE),
+                List.of(new Slice(header, real.authorship(), real.records())));
+
+        var proposal = new Proposal(List.of(new Proposal.Entry(0, batch, List.of())));
+
+        assertThatThrownBy(
+                        () -> witness.replica.onPeerMessage(group.inspectorOf(2).inspect(LIAR, proposal)))
+                .isInstanceOf(InvalidProofException.class);
     }
 
     @ParameterizedTest

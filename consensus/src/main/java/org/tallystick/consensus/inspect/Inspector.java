@@ -215,8 +215,15 @@ public final class Inspector {
                 check(entry.admissions().size() == entry.batch().slices().size(), "a batch lacks admissions");
                 admitted.set(i, tagsSuffice || publishers.admits(entry, result));
             }
+            // No credential has been checked for the rest, and the replica keeps its accounts by member.
+            check(admitted.get(i) || namesOnlyMembers(entry.batch()), "a slice is of no member");
         }
         return admitted;
+    }
+
+    private boolean namesOnlyMembers(Batch batch) {
+        return batch.slices().stream()
+                .allMatch(slice -> slice.header().publisher().app().member() < seat.size());
     }
 
     private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {
