@@ -24,7 +24,7 @@ lying in the calm, unless a rejoin needed their vote. What was missing were the 
 | Step | Result on the old protocol |
 |---|---|
 | A mutator whose liar sends only what passes inspection; storms of 1 to 4 minutes; large messages against the real limit | Neither halt in 1,800 seeds. |
-| The real limit, with every PREPARE lost and large messages waiting, forced in four seeds | No wedge was seen. One node held 434 MiB after 172 s. The three seeds that piled anything up took 41 to 407 CPU-seconds and 9 to 17 GB each. |
+| The real limit, with every PREPARE lost and large messages waiting, forced in four seeds | No wedge was seen. In one, a node held 434 MiB after 172 s, and the run did not finish. The three seeds that piled anything up took 41 to 407 CPU-seconds and 9 to 17 GB each. |
 | Volleys that arrive in one turn, also sent when a peer reports for a new view; fields drawn by name over all of a volley's messages | The frame in 2 of 800 seeds. |
 | The limit lowered to 16 to 256 KiB | No wedge in those 800. Forcing a long loss of PREPAREs gave 3 in 60. |
 | The limit lowered to 4 to 64 KiB, in four long storms of five | The table below. |
@@ -42,7 +42,7 @@ Commit 2dc41aa has this simulator on the old protocol. There, `./tally simulate 
 | The wedge | 2, or 1 in 1,500 | 276, 2227 | `PROGRESS` |
 
 To be sure of the causes, I changed a copy so that it makes no inquiry at height 0, and lifts the limit at the moment that the storm
-ends. The first six seeds of the frame and both of the wedge then pass. Both halts are now planted bugs, with one for each new invariant:
+ends. The first six seeds of the frame and both of the wedge then pass. Both halts are now planted bugs, with one for each new invariant. The seeds are those of the commit that added the last two:
 
 | Bug | First seed | Invariant |
 |---|---|---|
@@ -50,6 +50,8 @@ ends. The first six seeds of the frame and both of the wedge then pass. Both hal
 | `abandoned-batches-kept` | 276 | `PROGRESS` |
 | `rounds-unbounded` | 157 | `P9_MEMORY_IS_BOUNDED` |
 | `accusation-taken-on-trust` | 16 | `LIARS_CANNOT_HARM_A_STANDING` |
+
+At 1 in 1,500 the wedge was too easily missed, so the small limit is now 1 to 32 KiB. Its planted bug then failed 3 of the first 960 seeds.
 
 ## Decisions
 
@@ -67,6 +69,10 @@ A leader proposed in a new partition before it had signed any envelope, and its 
 proposed a rival for the same height, as a liar does. The simulator could have ruled that wipe out, as a rollback that nobody can see. Instead
 the first proposal in a view now waits for an envelope, and not only for a sync. A node that has voted since the partition was created
 has sent one already. The story is `NewExchangeTest`.
+
+The mutator missed something that a review found: a proposed slice of a member that does not exist stopped every replica. It did not
+reach into a publisher's app, and always sent admissions, whose inspection refused such a slice. With only the first mended, 700 seeds found
+nothing. With both, and with three times as many proposals changed, 3 of 630 did. So a field needs trying in each form in which it travels.
 
 ## Where the checks were wrong
 
