@@ -30,6 +30,7 @@ public final class ClientConnection implements Connection {
 
     private final Stage stage;
     private final World world;
+    private final AppId app;
     private final String name;
     private final Machine machine;
     private final LatestRoster rosters;
@@ -50,6 +51,7 @@ public final class ClientConnection implements Connection {
         this.rosters = rosters;
         this.stage = stage;
         this.world = stage.world();
+        this.app = app;
         this.name = app.name();
         this.receiver = receiver;
         machine = stage.dice()
@@ -77,7 +79,9 @@ public final class ClientConnection implements Connection {
         ToNode request = ByteReader.decode(bytes, ToNode::read);
         world.trace(name, () -> "=> " + machine + " " + Describe.request(request));
         if (request instanceof ToNode.Publish publish) {
+            // A slice in another app's name is a forgery, and must not count as sent by that app.
             publish.submissions().stream()
+                    .filter(submission -> submission.header().publisher().app().equals(app))
                     .filter(submission -> !stage.chronicle().add(submission))
                     .forEach(_ -> world.coverage().count(Milestone.SLICE_RESENT));
         }
