@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The sockets of one port that have not yet proved who they are, by origin. Not thread-safe. */
-final class Strangers<S> {
+public final class Strangers<S> {
     /** So many sockets of an origin where a node is expected outlast all others. It is enough for that node's lanes. */
     private static final int SPARED_SOCKETS = 8;
 
@@ -31,11 +31,11 @@ final class Strangers<S> {
                     .thenComparingLong(crowd -> crowd.number));
     private long crowdsMade;
 
-    Set<S> all() {
+    public Set<S> all() {
         return bySocket.keySet();
     }
 
-    void add(Origin origin, boolean isExpected, S socket) {
+    public void add(Origin origin, boolean isExpected, S socket) {
         Crowd crowd = byOrigin.computeIfAbsent(origin, any -> new Crowd(origin, isExpected));
         largestFirst.remove(crowd);
         crowd.oldestFirst.add(socket);
@@ -44,7 +44,7 @@ final class Strangers<S> {
     }
 
     /** Returns whether it was here. */
-    boolean remove(S socket) {
+    public boolean remove(S socket) {
         Crowd crowd = bySocket.remove(socket);
         if (crowd == null) {
             return false;
@@ -60,7 +60,7 @@ final class Strangers<S> {
     }
 
     /** Removes and returns the oldest socket of the origin that has the most, not counting those that are spared. */
-    S evict() {
+    public S evict() {
         S oldest = largestFirst.first().oldestFirst.iterator().next();
         remove(oldest);
         return oldest;

@@ -22,6 +22,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
+import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 
 /** One partition's part of a produce request, unpacked. */
@@ -102,6 +103,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
         List<Header> headers = record.headers().length == 0
                 ? List.of()
                 : Arrays.stream(record.headers())
+                        .filter(header -> !VerifiedHeaders.isReserved(header.key()))
                         .map(header -> new Header(header.key(), header.value()))
                         .toList();
         return new Content(
