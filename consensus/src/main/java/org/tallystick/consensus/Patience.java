@@ -17,14 +17,12 @@ final class Patience {
     /** The one under way, and one for each round of votes. */
     private static final int SYNCS_PER_SLICE = 4;
 
+    /** From the first ask to the new view's first certificate. */
+    private static final int ROUND_TRIPS_PER_VIEW_CHANGE = 3;
+
     private static final long LONGEST_SYNC_MICROS = 60_000_000;
     private static final long WINDOW_MICROS = 3_000_000;
-
-    /**
-     * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. No delay
-     * has been measured by then, and changing leaders would only add to the work.
-     */
-    private static final long GRACE_AFTER_RESTART_MICROS = 15_000_000;
+    private static final long GRACE_MICROS = 6_000_000;
 
     private static final class Leader {
         /** The longest time from a slice's turn to its certificate, in this window and the one before. */
@@ -32,7 +30,7 @@ final class Patience {
 
         long worstBefore;
         long certifiedAt = Context.NEVER;
-        /** The longest that any of its slices has been waiting, as of this tick. */
+        /** The longest that any of its slices has been waiting, as of this sweep. */
         long longestWait;
     }
 
@@ -42,6 +40,7 @@ final class Patience {
     private long windowStartedAt = Context.NEVER;
     private long micros;
     private long slowness;
+    private long roundTrip;
     private long graceUntil;
 
     /** The longest that more than f peers have been in one sync, in this window and the one before. */
@@ -63,8 +62,9 @@ final class Patience {
     void onCertified(Partition partition, long waitingSince, boolean isTimedFromTheStart) {
         Leader leader = leaders.get(partition.leader());
         leader.certifiedAt = context.now;
+        // A wait for a planned change counts, as it does for the leader's timer.
         // Capped, so that one outage does not make the replica patient for long after it.
-        long since = Math.max(waitingSince, Math.max(partition.timers.viewEnteredAt, context.currentSince));
+        long since = Math.max(waitingSince, Math.max(partition.timers.leaderSince, context.currentSince));
         long took = Math.min(context.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
         if (isTimedFromTheStart) {
@@ -75,6 +75,32 @@ final class Patience {
     /** With so many disks stalled there is no quorum, and no other leader would do better. */
     void onDisksStalled(long stalledMicros) {
         diskStall = Math.max(diskStall, Math.min(stalledMicros, LONGEST_SYNC_MICROS));
+    }
+
+    /** Heartbeats wait in the same queues as votes, so this shows a backlog even while nothing is certified. */
+    void onRoundTrip(long reachedByMoreThanFMicros) {
+        roundTrip = reachedByMoreThanFMicros;
+    }
+
+    /**
+     * After a power cut, cold nodes meet every client's handshake and backlog at once, and must renew every view. Replacing
+     * leaders would only add to that work, so they get the most patience that measuring could give, and a timeout accuses
+     * nobody. This grace begins with a restart, and lasts while partitions keep entering their first view since then. Each does
+     * that only once, so nobody can draw it out for ever.
+     */
+    void onFirstViewChange() {
+        if (isInGrace()) {
+            graceUntil = context.now + GRACE_MICROS;
+        }
+    }
+
+    /** The first renewals come in one burst, which holds up heartbeats before any round trip has shown it. */
+    boolean excusesSilence(long silenceMicros) {
+        return isInGrace() && silenceMicros < GRACE_MICROS / 2;
+    }
+
+    boolean isInGrace() {
+        return context.now < graceUntil;
     }
 
     void onWaiting(Partition partition, long waitedMicros) {
@@ -96,7 +122,7 @@ final class Patience {
                 Math.clamp(wanted, minimum, MAX_TIMES_MINIMUM * minimum),
                 SYNCS_PER_SLICE * Math.max(diskStall, diskStallBefore));
         if (context.currentSince != Context.NEVER) {
-            graceUntil = Math.min(graceUntil, context.currentSince + GRACE_AFTER_RESTART_MICROS);
+            graceUntil = Math.min(graceUntil, context.now + GRACE_MICROS);
         }
         boolean isNewWindow = context.since(windowStartedAt) >= WINDOW_MICROS;
         if (isNewWindow) {
@@ -117,7 +143,12 @@ final class Patience {
     }
 
     long micros() {
-        return micros;
+        return Math.max(micros, leastMicros());
+    }
+
+    /** Within this time no answer can be expected, so nothing is said again, and nobody is blamed. */
+    long leastMicros() {
+        return Math.max(context.tuning.minPatienceMicros(), ROUND_TRIPS_PER_VIEW_CHANGE * roundTrip);
     }
 
     /** The median leader's worst recent delay. */
@@ -126,13 +157,12 @@ final class Patience {
     }
 
     long microsFor(Partition partition) {
-        long minimum = context.tuning.minPatienceMicros();
-        long least = context.now < graceUntil ? MAX_TIMES_MINIMUM_IN_A_STALL * minimum : 0;
-        return Math.max(Math.max(micros, least), partition.timers.backOff(minimum));
+        long least = isInGrace() ? MAX_TIMES_MINIMUM * context.tuning.minPatienceMicros() : 0;
+        return partition.timers.backOff(Math.max(micros(), least));
     }
 
     /** When every leader is slow, so are heartbeats. */
     long silenceMicros() {
-        return Math.max(context.tuning.silenceMicros(), micros);
+        return Math.max(context.tuning.silenceMicros(), micros());
     }
 }

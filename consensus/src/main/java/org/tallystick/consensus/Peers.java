@@ -91,6 +91,15 @@ final class Peers {
         get(member).wellSince = context.now;
     }
 
+    /** When any peer was last heard after a silence or a restart. */
+    long lastBackInTouchAt() {
+        long latest = Context.NEVER;
+        for (int i = 0; i < others.size(); i++) {
+            latest = Math.max(latest, others.get(i).backInTouchAt);
+        }
+        return latest;
+    }
+
     boolean isAlive(int member) {
         return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
     }
@@ -114,6 +123,9 @@ final class Peers {
      * just got back in touch, the others get the benefit of the doubt.
      */
     private boolean keepsInTouch(Peer peer) {
+        if (peer.saysFit && patience.excusesSilence(context.since(peer.saidFitAt))) {
+            return true;
+        }
         long fitAt = Math.max(peer.saidFitAt, context.currentSince);
         long silence = patience.silenceMicros();
         boolean isQuorumHeard = context.since(quorumHeardAt) <= silence / 2;
@@ -184,6 +196,8 @@ final class Peers {
         updatedAt = context.now;
         patience.onDisksStalled(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
+        patience.onRoundTrip(
+                highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.roundTripMicros : 0));
         updateStanding(remembersItsVotes);
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();

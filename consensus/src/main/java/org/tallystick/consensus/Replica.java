@@ -100,7 +100,7 @@ public final class Replica {
         deferred = new DeferredProposals(context, ordering);
         proposer = new Proposer(context, partitions, rounds, ordering, requests);
         catchUp = new CatchUp(context, partitions, heights, peers, settlement);
-        viewChanges = new ViewChanges(context, peers, detective);
+        viewChanges = new ViewChanges(context, peers, patience, detective);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
         checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
@@ -303,6 +303,7 @@ public final class Replica {
             tick();
             followUpChanges();
         }
+        viewChanges.startWanted();
         viewStarts.broadcastStarts();
         proposer.proposeIfDue();
         followUpChanges();

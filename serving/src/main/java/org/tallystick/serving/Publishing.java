@@ -164,6 +164,13 @@ final class Publishing {
 
     void close() {
         intake.dropWaiting();
-        List.copyOf(publishers).forEach(this::forget);
+        stopListeningIfDone();
+    }
+
+    /** A closed connection goes on hearing of its slices until it has no tickets, or those would keep the window shut. */
+    void stopListeningIfDone() {
+        if (!intake.hasTickets()) {
+            List.copyOf(publishers).forEach(this::forget);
+        }
     }
 }
