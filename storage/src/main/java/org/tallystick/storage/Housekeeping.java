@@ -48,7 +48,7 @@ final class Housekeeping {
     private final Memory memory;
     private final Archive archive;
     private final Spares spares;
-    private final Chore.Work checkpoint;
+    private final Chore.Work lastCheckpoint;
     private final Chore applying;
     private final Chore segments;
     private final Chore checkpointing;
@@ -72,7 +72,8 @@ final class Housekeeping {
         long headStartBytes = (long) options.checkpointBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
-        checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
+        lastCheckpoint = () -> outcome.memory().lastCheckpoint(outcome.archive(), outcome.stateFiles());
+        Chore.Work checkpoint = () -> outcome.memory().checkpoint(outcome.archive(), outcome.stateFiles());
         applying = new Chore("applying", memory::catchUp, journalBytes::get, executor, failure);
         applying.onDone(journalBytes.get());
         segments = new Chore("segments", this::prepareSegment, () -> 0, executor, failure);
@@ -163,7 +164,7 @@ final class Housekeeping {
 
     void lastCheckpoint() throws IOException {
         disk.hurry(true);
-        checkpoint.run();
+        lastCheckpoint.run();
     }
 
     private void prepareSegment() throws IOException {

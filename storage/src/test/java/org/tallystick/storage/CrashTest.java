@@ -43,6 +43,36 @@ class CrashTest {
         crashAgainAndAgain(seed, Script.withExpiringIds(seed, 50));
     }
 
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    void blocksThatStayOpenForSeveralCheckpointsSurviveCrashes(@ForAll long seed) {
+        crashAgainAndAgain(seed, Script.withManyRows(seed, 80));
+    }
+
+    @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+    void readersSeeOpenBlocksWhileAppendsAndJumpsOvertakeACheckpoint(@ForAll long seed) {
+        var rest = new ArrayDeque<>(Script.withManyRows(seed, 120));
+        var machine = eitherKind(seed);
+        var model = new Model();
+        Store store = machine.start();
+        Runnable append = () -> {
+            if (!rest.isEmpty()) {
+                rest.element().forEach(model::apply);
+                store.appendAndSync(rest.remove());
+            }
+            model.assertHistory(store, machine.random);
+        };
+        machine.index.beforeWrite = append;
+
+        while (!rest.isEmpty()) {
+            append.run();
+            machine.runBackground();
+        }
+
+        machine.index.beforeWrite = () -> {};
+        machine.losePower();
+        model.assertHistory(machine.start(), machine.random);
+    }
+
     private static void crashAgainAndAgain(long seed, List<List<JournalRecord>> script) {
         var machine = eitherKind(seed);
         int synced = 0;

@@ -34,6 +34,12 @@ final class MemoryKeyValues implements KeyValueStore {
         return entries.size();
     }
 
+    long bytes() {
+        return entries.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+                .sum();
+    }
+
     void flipBitIn(char table) {
         entries.ceilingEntry(new byte[] {(byte) table}).getValue()[5] ^= 1;
     }

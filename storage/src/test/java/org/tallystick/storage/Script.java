@@ -31,6 +31,7 @@ final class Script {
     private final Random random;
     private final Model model = new Model();
     private final boolean idsExpire;
+    private int idleRows;
     private long clockMillis;
 
     private Script(long seed, boolean idsExpire) {
@@ -46,6 +47,13 @@ final class Script {
     /** All publishers but one renew their IDs each second, and checkpoints remove the expired ones' rows. */
     static List<List<JournalRecord>> withExpiringIds(long seed, int appends) {
         return of(new Script(seed, true), appends);
+    }
+
+    /** Each partition's first batch brings so many rows that its later blocks stay open for several checkpoints. */
+    static List<List<JournalRecord>> withManyRows(long seed, int appends) {
+        var script = new Script(seed, seed % 2 == 0);
+        script.idleRows = 40;
+        return of(script, appends);
     }
 
     private static List<List<JournalRecord>> of(Script script, int appends) {
@@ -165,6 +173,9 @@ final class Script {
             sequences.put(
                     Samples.publisher(publisher).rowKey(),
                     SequenceState.after(slices.getLast().header()));
+        }
+        for (int row = 1; log.height() == 0 && row <= idleRows; row++) {
+            slices.add(Samples.slice(log.partition, PUBLISHERS + row, SequenceState.NEW, List.of(new byte[0]), random));
         }
         return Batch.after(log.head(), 0, 0, clockMillis, 0, slices);
     }

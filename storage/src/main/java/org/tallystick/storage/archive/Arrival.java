@@ -12,6 +12,9 @@ import org.tallystick.ledger.log.Retention;
 public record Arrival(
         BlockStart start, int batchCount, int batchBytes, long lastTimeMillis, Retention retention, Source source) {
 
+    /** A block's two entries, apart from its start, and its key and its line in the inventory. */
+    private static final int ENTRY_BYTES = 128;
+
     /** Writes each batch's length, the batches and the certificate, or throws {@link MalformedException} if they are damaged. */
     public interface Source {
         void writeTo(ByteWriter out, JournalCopier journal) throws IOException;
@@ -23,6 +26,11 @@ public record Arrival(
 
         /** Like {@link #writeTo}, with each batch's position, counted from this segment, in place of the batch. */
         void writePlacesTo(ByteWriter out, int firstSegment);
+    }
+
+    /** What it takes in the archive besides its batches. Its start is both in a directory and in the index. */
+    public long costBytes(int certificateBytes) {
+        return 2L * start.encode().length + certificateBytes + ENTRY_BYTES;
     }
 
     /**

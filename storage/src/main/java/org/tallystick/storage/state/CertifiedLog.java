@@ -9,11 +9,13 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
@@ -43,7 +45,10 @@ final class CertifiedLog {
     private long height;
     private LogSummary summary;
     private SequenceTable sequences;
-    private @Nullable GrowingBlock open;
+    private @Nullable GrowingBlock growing;
+
+    /** It ends where the recent blocks begin. */
+    private @Nullable OpenBlock open;
 
     record Image(LogBounds bounds, LogSummary summary, SequenceTable sequences) implements Encodable {
         static Image empty(ChainHead genesis) {
@@ -109,17 +114,17 @@ final class CertifiedLog {
     /** Notes where a certified chain lies. Each of its batches must then go to {@link #append}. */
     void beginChain(HeldBatch[] chain, LockProof certificate, Extent record, int blockBytes) {
 
-        if (open == null || !open.hasRoomFor(chain)) {
-            if (open != null) {
-                open.close();
+        if (growing == null || !growing.hasRoomFor(chain)) {
+            if (growing != null) {
+                growing.close();
             }
-            open = new GrowingBlock(
+            growing = new GrowingBlock(
                     new BlockStart(head, skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
                     Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.size()),
                     certificate);
-            recent.add(open);
+            recent.add(growing);
         }
-        open.add(chain, certificate, record);
+        growing.add(chain, certificate, record);
     }
 
     void append(Batch batch, AppNumbers apps) {
@@ -146,11 +151,20 @@ final class CertifiedLog {
         sequences = new SequenceTable(start.sequences(), 1);
         recent.clear();
         open = null;
+        growing = null;
         setBounds(LogBounds.at(start));
     }
 
     @Nullable
-    GrowingBlock recentBlockHolding(long wanted) {
+    Block unarchivedBlockHolding(long wanted, RecordReader records) {
+        if (open != null && wanted >= open.firstHeight() && wanted <= open.lastHeight()) {
+            return open;
+        }
+        GrowingBlock block = recentBlockHolding(wanted);
+        return block == null ? null : block.view(records);
+    }
+
+    private @Nullable GrowingBlock recentBlockHolding(long wanted) {
         if (recent.isEmpty() || wanted > recent.getLast().lastHeight()) {
             return null;
         }
@@ -166,19 +180,25 @@ final class CertifiedLog {
         return recent.get(low).holds(wanted) ? recent.get(low) : null;
     }
 
-    /** Closes the recent blocks, and passes on those that are not trimmed already. */
-    Image takeImage(List<GrowingBlock> toArchive) {
-        LogBounds bounds = bounds();
-        for (GrowingBlock block : recent) {
-            if (block.lastHeight() > bounds.start().height()) {
-                toArchive.add(block);
-            }
-        }
-        open = null;
-        return new Image(bounds, summary, sequences);
+    Image image() {
+        return new Image(bounds(), summary, sequences);
     }
 
-    void onArchivedUpTo(long archived) {
-        recent.removeIf(block -> block.lastHeight() <= archived);
+    /** Ends the recent blocks, so that later batches begin a new one, and passes on those that are not trimmed already. */
+    UnarchivedBlocks takeBlocks(Retention retention) {
+        var untrimmed = new ArrayList<GrowingBlock>(recent.size());
+        for (GrowingBlock block : recent) {
+            if (block.lastHeight() > startHeight) {
+                untrimmed.add(block);
+            }
+        }
+        growing = null;
+        return new UnarchivedBlocks(open, untrimmed, startHeight, retention);
+    }
+
+    /** All up to this height is now in the archive or in the open block. A jump may have left that behind meanwhile. */
+    void onSavedUpTo(long saved, @Nullable OpenBlock leftOpen) {
+        recent.removeIf(block -> block.lastHeight() <= saved);
+        open = leftOpen != null && leftOpen.lastHeight() > startHeight ? leftOpen : null;
     }
 }

@@ -68,6 +68,10 @@ final class GrowingBlock {
         certificate.pack();
     }
 
+    int certificateBytes() {
+        return certificate.sizeBytes();
+    }
+
     boolean holds(long height) {
         return height > parentHeight && height <= lastHeight();
     }

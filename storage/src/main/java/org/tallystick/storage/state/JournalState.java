@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -20,7 +19,6 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -68,6 +66,7 @@ final class JournalState {
         image.apps.forEach(apps::assign);
         image.governance.forEach(this::govern);
         image.partitions.forEach(partition -> partitions.put(partition.partition(), new PartitionState(partition)));
+        image.openBlocks.forEach(block -> partition(block.partition()).log.onSavedUpTo(block.lastHeight(), block));
     }
 
     FrameHeader lastFrame() {
@@ -197,24 +196,21 @@ final class JournalState {
      *
      * @param buffer takes the partitions' byte form, which costs less than copies of them would
      */
-    TakenImage takeImage(ByteWriter buffer, BiConsumer<GrowingBlock, Retention> toArchive) {
+    TakenImage takeImage(ByteWriter buffer) {
         List<PartitionState> all = inOrder();
         long[] heights = new long[all.size()];
-        var blocks = new ArrayList<GrowingBlock>();
+        var blocks = new ArrayList<UnarchivedBlocks>(all.size());
         long keptFrom = Segments.position(Segments.segmentOf(lastFrame.position()), 0);
         buffer.clear().u32(all.size());
         for (int i = 0; i < all.size(); i++) {
             PartitionState partition = all.get(i);
-            buffer.put(partition.takeImage(blocks, keptFrom));
+            buffer.put(partition.takeImage(keptFrom));
             heights[i] = partition.log.height();
-            for (GrowingBlock block : blocks) {
-                toArchive.accept(block, catalog.retentionOf(partition.id));
-            }
-            blocks.clear();
+            blocks.add(partition.log.takeBlocks(catalog.retentionOf(partition.id)));
         }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()), recovery);
-        return new TakenImage(header, apps.all(), List.copyOf(governance), buffer, all, heights);
+        return new TakenImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
     }
 
     private List<PartitionState> inOrder() {

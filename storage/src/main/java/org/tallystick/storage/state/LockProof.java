@@ -37,6 +37,12 @@ final class LockProof implements Encodable {
         }
     }
 
+    /** It packs the proof, which saves cutting it again when it is written. */
+    synchronized int sizeBytes() {
+        pack();
+        return Objects.requireNonNull(packed).length;
+    }
+
     @Override
     public synchronized void write(ByteWriter out) {
         if (packed != null) {

@@ -1,7 +1,6 @@
 package org.tallystick.storage.state;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -124,12 +123,20 @@ public final class Memory implements TrimPoints {
 
     /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
     public void checkpoint(Archive archive, StateFiles files) throws IOException {
+        checkpoint(archive, files, true);
+    }
+
+    /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
+    public void lastCheckpoint(Archive archive, StateFiles files) throws IOException {
+        checkpoint(archive, files, false);
+    }
+
+    private void checkpoint(Archive archive, StateFiles files, boolean mayLeaveOpen) throws IOException {
         synchronized (checkpointing) {
             if (isSaveUnfinished) {
                 throw new IOException("an earlier checkpoint failed, and a failed sync is never retried");
             }
             catchUp();
-            var arrivals = new ArrayList<Arrival>();
             TakenImage image;
             JournalSpan span;
             lock.lock();
@@ -137,8 +144,7 @@ public final class Memory implements TrimPoints {
                 if (state.lastFrame().equals(saved)) {
                     return;
                 }
-                image = state.takeImage(
-                        imageBuffer, (block, retention) -> arrivals.add(block.arrival(records, retention)));
+                image = state.takeImage(imageBuffer);
                 span = new JournalSpan(
                         Segments.segmentOf(saved.end()),
                         Segments.segmentOf(image.lastFrame().position()),
@@ -148,18 +154,19 @@ public final class Memory implements TrimPoints {
                 lock.unlock();
             }
             isSaveUnfinished = true;
+            List<Arrival> arrivals = image.divideBlocks(records, mayLeaveOpen);
             archive.add(arrivals, span);
             // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;
             lock.lock();
             try {
-                image.onArchived();
+                image.onSaved();
             } finally {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            checkpointCostBytes = imageBuffer.size() + (long) arrivals.size() * BLOCK_COST_BYTES;
+            checkpointCostBytes = imageBuffer.size() + image.openBytes() + (long) arrivals.size() * BLOCK_COST_BYTES;
         }
     }
 
@@ -199,8 +206,7 @@ public final class Memory implements TrimPoints {
 
     /** A block leaves memory only once the archive has it. Like the rest below, this follows a look at the bounds. */
     public Optional<Block> recentBlockHolding(int partition, long height) {
-        return locked(() -> Optional.ofNullable(partitionOf(partition).log.recentBlockHolding(height))
-                .map(block -> block.view(records)));
+        return locked(() -> Optional.ofNullable(partitionOf(partition).log.unarchivedBlockHolding(height, records)));
     }
 
     public Optional<Publisher> publisher(int partition, PublisherId publisher) {

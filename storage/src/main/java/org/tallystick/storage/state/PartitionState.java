@@ -165,7 +165,7 @@ final class PartitionState {
 
     /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved
      * @return it shares this state, so encode it before the lock is let go */
-    PartitionImage takeImage(List<GrowingBlock> toArchive, long keptFrom) {
+    PartitionImage takeImage(long keptFrom) {
         for (HeldBatch link = newest; link != null; link = link.older) {
             link.position = link.position < keptFrom ? HeldBatch.NOWHERE : link.position;
         }
@@ -174,8 +174,7 @@ final class PartitionState {
             lock.pack();
         }
         wasLockSaved = true;
-        return new PartitionImage(
-                view, askedView, prepared.get(), committed.get(), lock, heldBatches(), log.takeImage(toArchive));
+        return new PartitionImage(view, askedView, prepared.get(), committed.get(), lock, heldBatches(), log.image());
     }
 
     RecoveredPartition recovered() {

@@ -1,13 +1,17 @@
 package org.tallystick.storage.state;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 
@@ -17,12 +21,14 @@ public final class StateImage {
             new Header(FrameHeader.NONE, 0, false, 0, List.of(), JournalRecord.RecoveryStatus.NONE),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
 
     final Header header;
     final List<AppNumbers.App> apps;
     final List<Batch> governance;
     final List<PartitionImage> partitions;
+    final List<OpenBlock> openBlocks;
 
     record Header(
             FrameHeader lastFrame,
@@ -53,11 +59,17 @@ public final class StateImage {
         }
     }
 
-    StateImage(Header header, List<AppNumbers.App> apps, List<Batch> governance, List<PartitionImage> partitions) {
+    StateImage(
+            Header header,
+            List<AppNumbers.App> apps,
+            List<Batch> governance,
+            List<PartitionImage> partitions,
+            List<OpenBlock> openBlocks) {
         this.header = header;
         this.apps = apps;
         this.governance = governance;
         this.partitions = partitions;
+        this.openBlocks = openBlocks;
     }
 
     public FrameHeader lastFrame() {
@@ -67,10 +79,15 @@ public final class StateImage {
     static StateImage read(ByteReader in) {
         Header header = Header.read(in);
         List<AppNumbers.App> apps = in.list(Integer.MAX_VALUE, AppNumbers.App::read);
-        return new StateImage(
-                header,
-                apps,
-                in.list(Integer.MAX_VALUE, Batch::read),
-                in.list(Integer.MAX_VALUE, PartitionImage::read));
+        List<Batch> governance = in.list(Integer.MAX_VALUE, Batch::read);
+        List<PartitionImage> partitions = in.list(Integer.MAX_VALUE, PartitionImage::read);
+        List<OpenBlock> openBlocks = in.list(Integer.MAX_VALUE, OpenBlock::read);
+        Set<ChainHead> heads = partitions.stream()
+                .map(partition -> partition.log().bounds().head())
+                .collect(Collectors.toSet());
+        MalformedException.require(
+                openBlocks.stream().allMatch(block -> heads.contains(block.head())),
+                "an open block does not end at its partition's head");
+        return new StateImage(header, apps, governance, partitions, openBlocks);
     }
 }

@@ -1,10 +1,15 @@
 package org.tallystick.storage.state;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.device.SealedFile;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
@@ -17,6 +22,8 @@ final class TakenImage {
     private final ByteWriter encodedPartitions;
     private final List<PartitionState> partitions;
     private final long[] heights;
+    private final List<UnarchivedBlocks> unarchived;
+    private final @Nullable OpenBlock[] leftOpen;
 
     /** @param heights of the partitions' logs when it was taken */
     TakenImage(
@@ -25,34 +32,58 @@ final class TakenImage {
             List<Batch> governance,
             ByteWriter encodedPartitions,
             List<PartitionState> partitions,
-            long[] heights) {
+            long[] heights,
+            List<UnarchivedBlocks> unarchived) {
         this.header = header;
         this.apps = apps;
         this.governance = governance;
         this.encodedPartitions = encodedPartitions;
         this.partitions = partitions;
         this.heights = heights;
+        this.unarchived = unarchived;
+        leftOpen = new OpenBlock[heights.length];
     }
 
     FrameHeader lastFrame() {
         return header.lastFrame();
     }
 
+    /** Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock. */
+    List<Arrival> divideBlocks(RecordReader records, boolean mayLeaveOpen) throws IOException {
+        var arrivals = new ArrayList<Arrival>();
+        for (int i = 0; i < leftOpen.length; i++) {
+            leftOpen[i] = unarchived.get(i).divide(records, mayLeaveOpen, arrivals);
+        }
+        return arrivals;
+    }
+
+    long openBytes() {
+        return openBlocks().stream().mapToLong(OpenBlock::sizeBytes).sum();
+    }
+
+    private List<OpenBlock> openBlocks() {
+        return Arrays.stream(leftOpen).filter(Objects::nonNull).toList();
+    }
+
     void writeTo(SealedFile file) throws IOException {
         file.appendToFooter(header);
-        for (List<? extends Encodable> list : List.of(apps, governance)) {
-            file.appendToFooter(out -> out.u32(list.size()));
-            for (Encodable item : list) {
-                file.appendToFooter(item);
-            }
-        }
+        append(file, apps);
+        append(file, governance);
         file.appendBytesToFooter(encodedPartitions);
+        append(file, openBlocks());
+    }
+
+    private static void append(SealedFile file, List<? extends Encodable> list) throws IOException {
+        file.appendToFooter(out -> out.u32(list.size()));
+        for (Encodable item : list) {
+            file.appendToFooter(item);
+        }
     }
 
     /** The caller holds the state's lock. */
-    void onArchived() {
+    void onSaved() {
         for (int i = 0; i < heights.length; i++) {
-            partitions.get(i).log.onArchivedUpTo(heights[i]);
+            partitions.get(i).log.onSavedUpTo(heights[i], leftOpen[i]);
         }
     }
 }
