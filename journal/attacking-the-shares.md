@@ -11,6 +11,9 @@ the accounting around them.
 | Overlapping retirements took quadratic time. | 20,000 of them, within one member's share for a year, took 22 s to replay. | Retired stretches are merged. |
 | Subscriptions and publisher IDs were bounded only for each connection. An honest service left 1,024 expired IDs behind in five days. | By calculation, 3 MB a connection. The tests show that nothing refused them. | A share for each member and credential. |
 
+A row's key held only 64 bits of its ID's hash, so by calculation an app could find two IDs with one row in about 2^32 hashes, and use them to log a slice twice. We did not run that search.
+The key now holds 128 bits, for 8 bytes more in each row.
+
 For the timers we first meant to drop a slice that is held back, as is done for a full share of the disks. That fails when the first look at it comes late.
 
 No random run used the IDs that are now the default. `RenewalStormsTest` does, and 200 seeds passed. Its first version missed a client that ignores the proof of absence,

@@ -7,6 +7,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
@@ -58,13 +59,14 @@ public final class PublisherId implements Encodable {
                 .i64(instance)
                 .i64(expiresAtMillis)
                 .array();
-        fingerprint =
-                Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length).a();
+        Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
+        fingerprint = hash.a();
         rowKey = new RowKey(
                 RowKey.nameOf(app.member(), app.name()),
                 RowKey.signerOf(app.keys().signing()),
                 expiresAtMillis == NO_EXPIRY ? ~instance : expiresAtMillis,
-                fingerprint);
+                hash.a(),
+                hash.b());
     }
 
     public AppId app() {

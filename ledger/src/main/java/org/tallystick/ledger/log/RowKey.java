@@ -10,16 +10,17 @@ import org.tallystick.ledger.crypto.VerifyingKey;
  * Stands for a publisher ID in a {@link SequenceTable}. It has a fixed size, so an app cannot make its rows costly by having a
  * long name, and it holds all that decides when the ID ends.
  *
- * <p>The hashes are short, but the seat is here as it is, so no member can make a key collide with another member's. An app
- * can find two IDs of its own with one key, and spoils only its own run of numbers by using both.
+ * <p>The hashes are short, but the seat is here as it is, so no member can make a key collide with another member's. The hash
+ * of the whole ID has 128 bits, because an app could find two IDs of its own that agree in 64, and log one slice twice with them.
  *
  * @param name the app's seat in the top byte, and then the start of the hash of its name
  * @param signer the start of the hash of its signing key
  * @param ending the ID's expiry, or for a named ID the complement of its instance, which is negative
- * @param fingerprint the start of the hash of the whole ID
+ * @param idHigh the first 8 bytes of the hash of the whole ID
+ * @param idLow the next 8
  */
-public record RowKey(long name, long signer, long ending, long fingerprint) implements Encodable {
-    static final int WORDS = 4;
+public record RowKey(long name, long signer, long ending, long idHigh, long idLow) implements Encodable {
+    static final int WORDS = 5;
 
     private static final int SEAT_SHIFT = Long.SIZE - Byte.SIZE;
 
@@ -51,11 +52,11 @@ public record RowKey(long name, long signer, long ending, long fingerprint) impl
     }
 
     public static RowKey read(ByteReader in) {
-        return new RowKey(in.i64(), in.i64(), in.i64(), in.i64());
+        return new RowKey(in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(name).i64(signer).i64(ending).i64(fingerprint);
+        out.i64(name).i64(signer).i64(ending).i64(idHigh).i64(idLow);
     }
 }

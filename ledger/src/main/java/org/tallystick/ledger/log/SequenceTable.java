@@ -91,19 +91,21 @@ public final class SequenceTable implements Encodable {
     }
 
     private static int compare(RowKey one, RowKey other) {
-        return compare(one, other.name(), other.signer(), other.ending(), other.fingerprint());
+        return compare(one, other.name(), other.signer(), other.ending(), other.idHigh(), other.idLow());
     }
 
     /** The order of the keys' bytes. */
-    private static int compare(RowKey key, long name, long signer, long ending, long fingerprint) {
+    private static int compare(RowKey key, long name, long signer, long ending, long idHigh, long idLow) {
         if (key.name() != name) {
             return Long.compareUnsigned(key.name(), name);
         } else if (key.signer() != signer) {
             return Long.compareUnsigned(key.signer(), signer);
+        } else if (key.ending() != ending) {
+            return Long.compareUnsigned(key.ending(), ending);
         }
-        return key.ending() != ending
-                ? Long.compareUnsigned(key.ending(), ending)
-                : Long.compareUnsigned(key.fingerprint(), fingerprint);
+        return key.idHigh() != idHigh
+                ? Long.compareUnsigned(key.idHigh(), idHigh)
+                : Long.compareUnsigned(key.idLow(), idLow);
     }
 
     private long[] rowsOf(int member) {
@@ -117,7 +119,7 @@ public final class SequenceTable implements Encodable {
         for (int high = cells.length / width - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
             int at = middle * width;
-            int order = compare(key, cells[at], cells[at + 1], cells[at + 2], cells[at + 3]);
+            int order = compare(key, cells[at], cells[at + 1], cells[at + 2], cells[at + 3], cells[at + 4]);
             if (order == 0) {
                 return middle;
             } else if (order > 0) {
@@ -153,11 +155,12 @@ public final class SequenceTable implements Encodable {
         set(row, 0, key.name());
         set(row, 1, key.signer());
         set(row, 2, key.ending());
-        set(row, 3, key.fingerprint());
+        set(row, 3, key.idHigh());
+        set(row, 4, key.idLow());
     }
 
     public RowKey key(int row) {
-        return new RowKey(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
+        return new RowKey(get(row, 0), get(row, 1), get(row, 2), get(row, 3), get(row, 4));
     }
 
     public long get(int row, int column) {
@@ -228,12 +231,15 @@ public final class SequenceTable implements Encodable {
 
     /** The same for the rows with this name. */
     public int countOfName(long name, int column) {
-        return count(new RowKey(name, 0, 0, 0), new RowKey(name, -1, -1, -1), column);
+        return count(new RowKey(name, 0, 0, 0, 0), new RowKey(name, -1, -1, -1, -1), column);
     }
 
     /** The same for the rows with this key's name and signer. */
     public int countOfCredential(RowKey key, int column) {
-        return count(new RowKey(key.name(), key.signer(), 0, 0), new RowKey(key.name(), key.signer(), -1, -1), column);
+        return count(
+                new RowKey(key.name(), key.signer(), 0, 0, 0),
+                new RowKey(key.name(), key.signer(), -1, -1, -1),
+                column);
     }
 
     private int count(RowKey first, RowKey last, int column) {
