@@ -17,6 +17,9 @@ public final class RetainedBytes implements Encodable {
     /** Each slice also stands for its part of a batch's header. */
     private static final int SLICE_OVERHEAD_BYTES = 128;
 
+    /** About the size of a checkpoint. Those who bring one about pay for it, or a tiny message a minute would be almost free. */
+    static final int CHECKPOINT_BYTES = 512;
+
     private static final int MAX_SUMS = 1 << 21;
     private static final long AFTER_LAST_MARK = Long.MAX_VALUE;
 
@@ -46,9 +49,12 @@ public final class RetainedBytes implements Encodable {
 
     /** The governance log has shares of its own. It is never trimmed, so here it would count for good. */
     public static long costOf(Slice slice) {
-        return slice.header().partition() == Catalog.GOVERNANCE_PARTITION
-                ? 0
-                : slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
+        if (slice.header().partition() == Catalog.GOVERNANCE_PARTITION) {
+            return 0;
+        }
+        // An ID's first slice makes a row, and it may take two checkpoints to remove that: see RowRemoval.
+        int removalBytes = slice.header().firstSequence() == 0 ? 2 * CHECKPOINT_BYTES : 0;
+        return slice.sizeBytes() + SLICE_OVERHEAD_BYTES + removalBytes;
     }
 
     void add(Batch batch) {
@@ -74,8 +80,15 @@ public final class RetainedBytes implements Encodable {
         length += FIELDS;
     }
 
-    /** Puts all that lies above the previous mark under the new one. */
+    /**
+     * Puts all that lies above the previous mark under the new one. Each member that has published since the last checkpoint pays
+     * for this one in full, so what it pays does not depend on the others.
+     */
     void onMark(long previousHeight, long height) {
+        for (int at = length - FIELDS; at >= 0 && sums[at + MARK] == AFTER_LAST_MARK; at -= FIELDS) {
+            // Only the governance log has sums of 0.
+            sums[at + BYTES] += sums[at + BYTES] == 0 ? 0 : CHECKPOINT_BYTES;
+        }
         int end = length;
         while (length > 0 && sums[length - FIELDS + MARK] > previousHeight) {
             length -= FIELDS;

@@ -3,9 +3,11 @@ package org.tallystick.consensus.durable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -86,15 +88,53 @@ class LogSummaryTest {
         for (int second = 0; second < 1000; second++) {
             passSecond(second % 400 < 250);
             var expected = new long[MEMBERS];
-            batches.stream()
-                    .skip(summary.start().height())
-                    .flatMap(batch -> batch.slices().stream())
-                    .forEach(slice ->
-                            expected[slice.header().publisher().app().member()] += RetainedBytes.costOf(slice));
+            var unsealed = new BitSet();
+            for (Batch batch : batches.subList((int) summary.start().height(), batches.size())) {
+                for (Slice slice : batch.slices()) {
+                    expected[slice.header().publisher().app().member()] += RetainedBytes.costOf(slice);
+                    unsealed.set(slice.header().publisher().app().member());
+                }
+                if (batch.checkpoint() != null) {
+                    unsealed.stream().forEach(member -> expected[member] += RetainedBytes.CHECKPOINT_BYTES);
+                    unsealed.clear();
+                }
+            }
             var charged = new long[MEMBERS];
             summary.addRetainedTo(charged, 1);
             assertThat(charged).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void messagesThatEachBringACheckpointPayForIt() {
+        retention = Retention.FOREVER;
+        for (int second = 0; second < 6200; second++) {
+            passSecond(second % 62 == 0);
+        }
+
+        assertThat(batches).hasSize(200);
+        assertThat(chargedInAll())
+                .isGreaterThanOrEqualTo(
+                        batches.stream().mapToLong(Batch::sizeBytes).sum());
+    }
+
+    @Test
+    void anIdsFirstSlicePaysForTheCheckpointsThatNoteAndRemoveItsRow() {
+        retention = Retention.FOREVER;
+        for (int second = 0; second < 62; second++) {
+            passSecond(second == 0);
+        }
+
+        assertThat(batches).hasSize(2);
+        assertThat(chargedInAll())
+                .isGreaterThanOrEqualTo(
+                        batches.getFirst().sizeBytes() + 3L * batches.getLast().sizeBytes());
+    }
+
+    private long chargedInAll() {
+        var charged = new long[MEMBERS];
+        summary.addRetainedTo(charged, 1);
+        return LongStream.of(charged).sum();
     }
 
     @Test
