@@ -11,7 +11,7 @@ public final class FoundingLimits {
     private static final long NODE_OVERHEAD_BYTES = 4 * GIB;
 
     /** A partition takes room in the state files and for its checkpoints, even while it has no records. */
-    private static final long SHARE_BYTES_PER_PARTITION = 64 * Limits.KIB;
+    private static final long SHARE_BYTES_PER_PARTITION = 48 * Limits.KIB;
 
     /** A share takes at least this long to fill, so that what is under way when it is full is a small part of it. */
     private static final int SECONDS_TO_FILL = 8;
@@ -23,8 +23,9 @@ public final class FoundingLimits {
             return limit.atFounding();
         }
         int members = roster.members().size();
-        // History takes about 1.2 times its slices on a disk, and up to twice if a liar lets its files expire unevenly.
-        long shareMib = (roster.diskGib() * GIB - NODE_OVERHEAD_BYTES) * 2 / 3 / members / Limits.MIB;
+        // History takes about 1.2 times its charge on a disk. A liar can make that twice with tiny messages, and twice
+        // again by letting its files expire unevenly. Fewer than a third lie, so the mean is about twice.
+        long shareMib = (roster.diskGib() * GIB - NODE_OVERHEAD_BYTES) / 2 / members / Limits.MIB;
         long shareBytes = shareMib * Limits.MIB;
         long fitting = switch (limit) {
             case RETAINED_BYTES -> shareBytes;

@@ -147,7 +147,7 @@ class GovernanceSharesTest {
             Rules rules = new Catalog(found(diskGib)).rules();
             long share = rules.limit(Limit.RETAINED_BYTES, BANKS_NAME);
 
-            assertThat((double) MEMBERS * share / ((long) diskGib << 30)).isBetween(0.3, 2.0 / 3);
+            assertThat((double) MEMBERS * share / ((long) diskGib << 30)).isBetween(0.24, 0.5);
             assertThat(MEMBERS * rules.limit(Limit.PARTITIONS, BANKS_NAME))
                     .isBetween(6_000L * MEMBERS, (long) Catalog.MAX_PARTITIONS_PER_GROUP);
             assertThat(rules.limit(Limit.MEMBER_RATE, BANKS_NAME)).isBetween(32L * Limits.MIB, share / 8);
