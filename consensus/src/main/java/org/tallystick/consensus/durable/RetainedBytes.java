@@ -53,8 +53,8 @@ public final class RetainedBytes implements Encodable {
             return 0;
         }
         // An ID's first slice makes a row, and it may take two checkpoints to remove that: see RowRemoval.
-        int removalBytes = slice.header().firstSequence() == 0 ? 2 * CHECKPOINT_BYTES : 0;
-        return slice.sizeBytes() + SLICE_OVERHEAD_BYTES + removalBytes;
+        long removalBytes = slice.header().firstSequence() == 0 ? 2 * CHECKPOINT_BYTES : 0;
+        return removalBytes + slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
     }
 
     void add(Batch batch) {
