@@ -46,6 +46,26 @@ class FolderViewTest {
     }
 
     @Test
+    void itShowsBatchesThatAreOnlyInAStateFile() throws IOException {
+        Path folder = temporary.resolve("crashed");
+        var traffic = new Traffic();
+        var appends = new ArrayList<>(traffic.messages(7, 1));
+        appends.addAll(traffic.messages(8, 100));
+        try (Disk disk = FileDisk.open(folder);
+                KeyValueStore index = RocksStore.open(temporary.resolve("index"), notes::add)) {
+            Store store =
+                    Store.open(disk, index, Samples.SEAT, StoreOptions.TINY, Runnable::run, new Random(1), notes::add);
+            appends.forEach(store::appendAndSync);
+            assertThat(store.locate(7, 1)).isEmpty();
+        }
+
+        try (FolderView view = view(folder, Samples.ROSTER)) {
+            assertThat(view.partitions()).contains(7);
+            Model.of(appends).assertHistory((Store) view.history(), new Random(1));
+        }
+    }
+
+    @Test
     void rotThatRecoveryWouldCutAwayIsReportedAndLeftAsItIs() throws IOException {
         Path folder = crashedFolder();
         try (var journal = FileChannel.open(folder.resolve(Segments.name(0)), StandardOpenOption.WRITE)) {

@@ -156,6 +156,28 @@ class OpenBlocksTest {
         assertThat(Machine.scrubAll(machine.start())).isEmpty();
     }
 
+    @Test
+    void allOpenBlocksTogetherAreBounded() {
+        machine.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB);
+        Store store = machine.start();
+        for (int first = 1; first <= 600; first += 10) {
+            append(
+                    store,
+                    traffic.certified(IntStream.range(first, first + 10)
+                            .mapToObj(partition -> traffic.batch(partition, 0, new byte[0]))
+                            .toList()));
+        }
+
+        long openBytes = 0;
+        for (int partition = 1; partition <= 600; partition++) {
+            if (store.locate(partition, 1).isEmpty()) {
+                openBytes += store.read(partition, 0, 1).orElseThrow().encode().length;
+            }
+        }
+        assertThat(openBytes).isBetween(128L * Limits.KIB, 256L * Limits.KIB);
+        Model.of(script).assertHistory(machine.start(), machine.random);
+    }
+
     private void send(Store store, String value) {
         append(store, traffic.certified(List.of(traffic.batch(QUIET, 0, value.getBytes(StandardCharsets.UTF_8)))));
     }

@@ -35,6 +35,10 @@ public final class Memory implements TrimPoints {
     /** A block's certificate, and its entries in a directory and the index. */
     private static final int BLOCK_COST_BYTES = 2048;
 
+    /** All open blocks together may take as much as this many full ones. That bounds the heap and a state file. */
+    private static final int OPEN_BYTES_IN_BLOCKS = 4096;
+
+    private final long maxOpenBytes;
     private final JournalState state;
     private final RecordReader records;
     private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
@@ -59,6 +63,7 @@ public final class Memory implements TrimPoints {
         state = new JournalState(roster, blockBytes, image);
         records = new RecordReader(disk, state.apps);
         saved = image.lastFrame();
+        maxOpenBytes = (long) OPEN_BYTES_IN_BLOCKS * blockBytes;
     }
 
     /** The caller bounds the queue, by calling {@link #catchUp}. */
@@ -123,15 +128,15 @@ public final class Memory implements TrimPoints {
 
     /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
     public void checkpoint(Archive archive, StateFiles files) throws IOException {
-        checkpoint(archive, files, true);
+        checkpoint(archive, files, maxOpenBytes);
     }
 
     /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
     public void lastCheckpoint(Archive archive, StateFiles files) throws IOException {
-        checkpoint(archive, files, false);
+        checkpoint(archive, files, 0);
     }
 
-    private void checkpoint(Archive archive, StateFiles files, boolean mayLeaveOpen) throws IOException {
+    private void checkpoint(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
         synchronized (checkpointing) {
             if (isSaveUnfinished) {
                 throw new IOException("an earlier checkpoint failed, and a failed sync is never retried");
@@ -154,7 +159,7 @@ public final class Memory implements TrimPoints {
                 lock.unlock();
             }
             isSaveUnfinished = true;
-            List<Arrival> arrivals = image.divideBlocks(records, mayLeaveOpen);
+            List<Arrival> arrivals = image.divideBlocks(records, roomForOpenBytes);
             archive.add(arrivals, span);
             // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
             files.save(image);

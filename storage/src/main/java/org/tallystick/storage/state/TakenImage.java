@@ -24,6 +24,7 @@ final class TakenImage {
     private final long[] heights;
     private final List<UnarchivedBlocks> unarchived;
     private final @Nullable OpenBlock[] leftOpen;
+    private long openBytes;
 
     /** @param heights of the partitions' logs when it was taken */
     TakenImage(
@@ -49,16 +50,18 @@ final class TakenImage {
     }
 
     /** Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock. */
-    List<Arrival> divideBlocks(RecordReader records, boolean mayLeaveOpen) throws IOException {
+    List<Arrival> divideBlocks(RecordReader records, long maxOpenBytes) throws IOException {
         var arrivals = new ArrayList<Arrival>();
         for (int i = 0; i < leftOpen.length; i++) {
-            leftOpen[i] = unarchived.get(i).divide(records, mayLeaveOpen, arrivals);
+            OpenBlock block = unarchived.get(i).divide(records, openBytes < maxOpenBytes, arrivals);
+            leftOpen[i] = block;
+            openBytes += block == null ? 0 : block.sizeBytes();
         }
         return arrivals;
     }
 
     long openBytes() {
-        return openBlocks().stream().mapToLong(OpenBlock::sizeBytes).sum();
+        return openBytes;
     }
 
     private List<OpenBlock> openBlocks() {
