@@ -40,4 +40,10 @@ public final class TransportException extends IOException {
     public Reason reason() {
         return reason;
     }
+
+    /** It gives the system's words for the cause, and not the name of a Java class. */
+    static TransportException brokenBy(Throwable cause) {
+        String detail = cause.getMessage() == null ? "" : ": " + cause.getMessage();
+        return new TransportException(Reason.UNREACHABLE, "the connection broke" + detail, cause);
+    }
 }
