@@ -16,6 +16,10 @@ public enum Fault {
     RESTART,
     /** Traffic with the members that are not listed vanishes. Fires for each message lost. */
     ISOLATE,
+    /** What they send to the members that are not listed vanishes, but they still hear all. Fires for each message lost. */
+    MUTE,
+    /** Their proposals vanish, and all else arrives. Fires for each one lost. */
+    LOSE_PROPOSALS,
     /** Fires for each sync made slower. */
     SLOW_DISK,
     /** Fires for each proposal held back from a peer. */
@@ -66,7 +70,7 @@ public enum Fault {
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
-            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, SLOW_DISK -> false;
+            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, LOSE_PROPOSALS, SLOW_DISK -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
             case FEIGN_HEALTH, FEIGN_TROUBLE -> true;
         };

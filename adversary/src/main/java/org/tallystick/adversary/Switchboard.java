@@ -48,10 +48,19 @@ public final class Switchboard {
 
     /** Whether a message to or from this peer is lost to a split in the network. If so, it is counted. */
     public boolean losesMessageWith(int peer) {
-        long side = get(Fault.ISOLATE, MEMBERS);
+        return loses(Fault.ISOLATE, peer);
+    }
+
+    /** The same for a message on its way out, which may also be lost in that direction alone. */
+    public boolean losesMessageTo(int peer) {
+        return losesMessageWith(peer) || loses(Fault.MUTE, peer);
+    }
+
+    private boolean loses(Fault fault, int peer) {
+        long side = get(fault, MEMBERS);
         boolean isLost = side != 0 && (side & 1L << peer) == 0;
         if (isLost) {
-            fire(Fault.ISOLATE, 1);
+            fire(fault, 1);
         }
         return isLost;
     }

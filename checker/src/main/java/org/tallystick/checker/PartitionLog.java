@@ -79,8 +79,11 @@ final class PartitionLog {
         publications.acknowledged().forEach(this::placeAcknowledged);
         var inOrder = new ArrayList<>(entries.values());
         inOrder.sort(Comparator.comparingLong(entry -> entry.offset));
-        var order = new PublisherOrder(findings);
-        inOrder.forEach(entry -> order.next(entry.message, entry.offset));
+        var order = new PublisherOrder(findings, publications);
+        for (Entry entry : inOrder) {
+            order.next(entry.message, entry.offset);
+            publications.checkMayBeLogged(entry.message, entry.offset);
+        }
 
         rules.readBackMembers().forEach(member -> checkComplete(readBack(member), inOrder));
         for (Reader subscriber : subscribers.values()) {

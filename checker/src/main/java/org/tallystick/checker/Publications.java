@@ -1,9 +1,11 @@
 package org.tallystick.checker;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.checker.history.Message;
 
@@ -20,6 +22,10 @@ final class Publications {
         long firstAcknowledgedMs = Long.MAX_VALUE;
         long offset;
         long chainHash;
+        boolean isAbsent;
+
+        @Nullable
+        Long origin;
 
         @Nullable
         String error;
@@ -29,7 +35,10 @@ final class Publications {
         }
     }
 
+    private record Numbered(long publisher, long sequence) {}
+
     private final Findings findings;
+    private final Set<Numbered> givenUp = new HashSet<>();
     // In order of first mention, so that the examples in a verdict are the earliest ones.
     private final Map<Message, Sends> byMessage = new LinkedHashMap<>();
     private @Nullable Map<Long, Message> byContent;
@@ -61,6 +70,32 @@ final class Publications {
                     Violation.RESEND_MOVED,
                     () -> "%s was acknowledged at offset %d under chain hash %x, and at %d under %x"
                             .formatted(message, sends.offset, sends.chainHash, offset, chainHash));
+        }
+    }
+
+    void givenUp(Message message, boolean isAbsent) {
+        Sends sends = of(message);
+        sends.abandoned++;
+        sends.isAbsent |= isAbsent;
+        givenUp.add(new Numbered(message.publisher(), message.sequence()));
+    }
+
+    boolean wasGivenUp(long publisher, long sequence) {
+        return givenUp.contains(new Numbered(publisher, sequence));
+    }
+
+    /** A message that was never sent, or whose origin was not recorded, is not judged here. */
+    void checkOrigin(Message message, long named, String by) {
+        Sends sends = find(message);
+        if (sends != null && sends.origin != null && sends.origin != named) {
+            findings.report(Violation.WRONG_ORIGIN, () -> by + " names another origin for " + message);
+        }
+    }
+
+    void checkMayBeLogged(Message message, long offset) {
+        Sends sends = find(message);
+        if (sends != null && sends.isAbsent) {
+            findings.report(Violation.REFUSED_BUT_LOGGED, () -> message + " was refused, but is at offset " + offset);
         }
     }
 

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.tallystick.checker.history.Message;
 
-/** Walks a log by offset and checks that each publisher's messages come once each, numbered 0, 1, 2 and so on. */
+/**
+ * Walks a log by offset and checks that each publisher's messages come once each, numbered 0, 1, 2 and so on. Only one
+ * that its publisher has given up may be missing.
+ */
 final class PublisherOrder {
     private static final class Trail {
         final Map<Long, Message> bySequence = new HashMap<>();
@@ -13,12 +16,14 @@ final class PublisherOrder {
     }
 
     private final Findings findings;
+    private final Publications publications;
     private final Map<Long, Trail> trails = new HashMap<>();
     private long nextOffset;
     private long lastUnknownOffset = -1;
 
-    PublisherOrder(Findings findings) {
+    PublisherOrder(Findings findings, Publications publications) {
         this.findings = findings;
+        this.publications = publications;
     }
 
     void next(Message message, long offset) {
@@ -34,6 +39,10 @@ final class PublisherOrder {
                     earlier.equals(message) ? Violation.DUPLICATE : Violation.SEQUENCE_REUSED,
                     () -> "%s is at offset %d, after %s".formatted(message, offset, earlier));
             return;
+        }
+        while (trail.nextSequence < message.sequence()
+                && publications.wasGivenUp(message.publisher(), trail.nextSequence)) {
+            trail.nextSequence++;
         }
         // Sequence numbers that seem skipped may lie at offsets that no client saw.
         boolean maySkip = lastUnknownOffset > trail.lastOffset;

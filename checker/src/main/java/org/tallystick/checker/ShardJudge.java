@@ -10,7 +10,7 @@ import org.tallystick.checker.history.Message;
 import org.tallystick.checker.receipt.InvalidReceiptException;
 import org.tallystick.checker.receipt.ReceiptVerifier;
 
-/** Judges the partitions of one shard. It reads the shard twice: the publishers' side, then the readers'. */
+/** Judges the partitions of one shard. It reads the shard twice: what was sent, then what was read or proven. */
 final class ShardJudge {
     private final Rules rules;
     private final Timeline timeline;
@@ -60,12 +60,25 @@ final class ShardJudge {
         }
 
         @Override
+        public void givenUp(Message message, boolean isAbsent) {
+            log(message.partition()).publications.givenUp(message, isAbsent);
+        }
+
+        @Override
+        public void origin(Message message, long origin) {
+            log(message.partition()).publications.of(message).origin = origin;
+        }
+    }
+
+    private final class ReaderSide implements Events {
+        @Override
         public void receipt(Message message, long offset, long chainHash, byte[] receipt) {
             if (verifier == null) {
                 throw new IllegalArgumentException("The history holds receipts, but the rules name no roster.");
             }
             try {
                 var proven = verifier.verify(receipt);
+                log(message.partition()).publications.checkOrigin(message, proven.origin(), "the receipt's file");
                 if (proven.shows(message, offset, chainHash)) {
                     findings.receiptsVerified++;
                 } else {
@@ -78,9 +91,12 @@ final class ShardJudge {
                         Violation.BAD_RECEIPT, () -> "the receipt for " + message + " is invalid: " + e.getMessage());
             }
         }
-    }
 
-    private final class ReaderSide implements Events {
+        @Override
+        public void attributed(Message message, long origin) {
+            log(message.partition()).publications.checkOrigin(message, origin, "the library");
+        }
+
         @Override
         public void subscribed(int subscriber, int partition, long fromOffset) {
             log(partition).subscriber(subscriber).seek(fromOffset);

@@ -28,12 +28,16 @@ public enum Violation {
     RESEND_MOVED("P4"),
     /** Two different messages were acknowledged or logged under one sequence number. */
     SEQUENCE_REUSED("P4"),
+    /** A message is in the log, though its publisher was told that it is not and never will be. */
+    REFUSED_BUT_LOGGED("P4"),
     /** A message was first sent, and acknowledged, while no quorum could exist. */
     ACKNOWLEDGED_WITHOUT_QUORUM("P5"),
     /** A reader was given published bytes under another publisher's identity. */
     WRONG_PUBLISHER("P6"),
     /** A send was refused, or left waiting although no more than f members were faulty. */
-    NEVER_ACKNOWLEDGED("P6");
+    NEVER_ACKNOWLEDGED("P6"),
+    /** A delivery or a receipt names another topic, partition, member or app than the message's own. */
+    WRONG_ORIGIN("P10");
 
     private final String promise;
 

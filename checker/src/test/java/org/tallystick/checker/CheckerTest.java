@@ -347,6 +347,44 @@ class CheckerTest {
         expect(NEVER_ACKNOWLEDGED);
     }
 
+    @Test
+    void aPublisherGoesOnWithoutAMessageThatItGaveUp() throws IOException {
+        giveUp(FIRST, true);
+        acknowledge(SECOND);
+        subscriberSees(0, SECOND);
+        expect();
+    }
+
+    @Test
+    void aMessageOfUnknownOutcomeIsLoggedAfterTheNext() throws IOException {
+        giveUp(FIRST, false);
+        acknowledge(SECOND);
+        subscriberSees(0, SECOND, FIRST);
+        expect(ORDER_BROKEN);
+    }
+
+    @Test
+    void aMessageThatWasProvenAbsentIsLogged() throws IOException {
+        giveUp(FIRST, true);
+        giveUp(OTHERS, false);
+        subscriberSees(0, FIRST, OTHERS);
+        assertThat(judge().violations()).isEqualTo(Map.of(Violation.REFUSED_BUT_LOGGED, 1L));
+    }
+
+    @Test
+    void aDeliveryNamesAnotherOrigin() throws IOException {
+        acknowledge(FIRST);
+        publishers.origin(FIRST, 77);
+        readers.attributed(FIRST, 77);
+        readers.attributed(FIRST, 78);
+        assertThat(judge().violations()).isEqualTo(Map.of(Violation.WRONG_ORIGIN, 1L));
+    }
+
+    private void giveUp(Message message, boolean isAbsent) {
+        publishers.sent(message, 1_000);
+        publishers.givenUp(message, isAbsent);
+    }
+
     private static long chainHash(long offset) {
         return 7_000 + offset;
     }

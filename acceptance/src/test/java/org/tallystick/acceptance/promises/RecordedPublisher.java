@@ -31,7 +31,6 @@ final class RecordedPublisher {
     private final PublisherOptions publisherOptions;
     private final SplittableRandom random = new SplittableRandom();
     private final Map<TopicPartition, Long> nextSequences = new HashMap<>();
-    private final Map<TopicPartition, Long> acknowledgedEnds = new ConcurrentHashMap<>();
     private final Set<Sent> outstanding = ConcurrentHashMap.newKeySet();
     private TallyClient client;
     private Publisher publisher;
@@ -114,10 +113,6 @@ final class RecordedPublisher {
                 outstanding::isEmpty);
     }
 
-    Map<TopicPartition, Long> acknowledgedEnds() {
-        return acknowledgedEnds;
-    }
-
     private synchronized Sent transmit(TopicPartition partition, OutgoingMessage outgoing, long sequence) {
         long content = Fingerprint.ofContent(
                 outgoing.content().key(), outgoing.content().value());
@@ -125,7 +120,7 @@ final class RecordedPublisher {
                 new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
         var sent = new Sent(partition, outgoing, message, new CompletableFuture<>());
         outstanding.add(sent);
-        trial.recorder.sent(message, System.currentTimeMillis());
+        trial.recordSent(message, partition, app);
         publisher.send(outgoing).whenComplete((receipt, error) -> {
             if (error == null) {
                 acknowledged(sent, receipt);
@@ -140,9 +135,6 @@ final class RecordedPublisher {
     }
 
     private void acknowledged(Sent sent, Receipt receipt) {
-        long chainHash = Fingerprint.of(receipt.chainHash().encode());
-        trial.recorder.acknowledged(sent.message(), receipt.offset(), chainHash, System.currentTimeMillis());
-        trial.keepReceipt(sent.message(), receipt, chainHash);
-        acknowledgedEnds.merge(sent.partition(), receipt.offset() + 1, Math::max);
+        trial.recordAcknowledged(sent.message(), sent.partition(), receipt, app);
     }
 }

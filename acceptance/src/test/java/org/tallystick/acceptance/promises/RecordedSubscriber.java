@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,11 +91,18 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
         if (closed) {
             return;
         }
-        var seen = new org.tallystick.checker.history.Message(
-                trial.idOf(message.topicPartition()),
-                Fingerprint.of(message.publisher().encode()),
-                message.sequence(),
-                Fingerprint.ofContent(message.key(), message.value()));
+        int partition = trial.idOf(message.topicPartition());
+        var seen = message.publisher().isNamed()
+                ? new org.tallystick.checker.history.Message(
+                        partition,
+                        Fingerprint.of(message.publisher().encode()),
+                        message.sequence(),
+                        Fingerprint.ofContent(message.key(), message.value()))
+                : LabelledPublisher.messageOf(partition, Objects.requireNonNull(message.value()));
+        trial.recorder.attributed(
+                seen,
+                Fingerprint.ofOrigin(
+                        message.topic(), message.partition(), message.publisherMember(), message.publisherApp()));
         long chainHash = Fingerprint.of(message.chainHash().encode());
         if (isReadBack) {
             // Filed under the member that really served it, so a read from elsewhere cannot hide a loss.

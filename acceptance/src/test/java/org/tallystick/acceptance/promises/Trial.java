@@ -33,6 +33,7 @@ import org.tallystick.checker.Checker;
 import org.tallystick.checker.Rules;
 import org.tallystick.checker.Verdict;
 import org.tallystick.checker.history.Fault.Effect;
+import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.Message;
 import org.tallystick.checker.history.Recorder;
 import org.tallystick.client.ClientRuntime;
@@ -65,6 +66,7 @@ final class Trial implements AutoCloseable {
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final TallyClient operator;
     private final Map<TopicPartition, Integer> partitionIds = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Long> acknowledgedEnds = new ConcurrentHashMap<>();
     private final List<TopicPartition> partitions = new CopyOnWriteArrayList<>();
     private final List<RecordedPublisher> publishers = new ArrayList<>();
     private final List<RecordedSubscriber> subscribers = new ArrayList<>();
@@ -100,7 +102,7 @@ final class Trial implements AutoCloseable {
         public void close() {
             Effect effect = switch (fault) {
                 case PAUSE, CRASH, WIPE, RESTART -> Effect.DOWN;
-                case ISOLATE -> Effect.ISOLATED;
+                case ISOLATE, MUTE -> Effect.ISOLATED;
                 default -> Effect.MISBEHAVING;
             };
             recorder.fault(
@@ -162,7 +164,25 @@ final class Trial implements AutoCloseable {
         otherVerifier = verifier;
     }
 
-    void keepReceipt(Message message, Receipt receipt, long chainHash) {
+    /** An app's roster is the one under which it was issued, so it names the app's own member. */
+    void recordSent(Message message, TopicPartition partition, Identity sender) {
+        AppId app = sender.credential().app();
+        String member = sender.roster().memberName(app.member());
+        recorder.sent(message, System.currentTimeMillis());
+        recorder.origin(message, Fingerprint.ofOrigin(partition.topic(), partition.partition(), member, app.name()));
+    }
+
+    void recordAcknowledged(Message message, TopicPartition partition, Receipt receipt, Identity sender) {
+        long chainHash = Fingerprint.of(receipt.chainHash().encode());
+        recorder.acknowledged(message, receipt.offset(), chainHash, System.currentTimeMillis());
+        recorder.attributed(
+                message,
+                Fingerprint.ofOrigin(
+                        receipt.topic(),
+                        receipt.partition(),
+                        receipt.publisherMember(sender.roster()),
+                        receipt.publisher().app().name()));
+        acknowledgedEnds.merge(partition, receipt.offset() + 1, Math::max);
         Consumer<Receipt> other = otherVerifier;
         if (other == null) {
             recorder.receipt(message, receipt.offset(), chainHash, receipt.encode());
@@ -269,10 +289,7 @@ final class Trial implements AutoCloseable {
 
     /** For each partition, the offset after the last acknowledged message. */
     Map<TopicPartition, Long> acknowledgedEnds() {
-        var ends = new HashMap<TopicPartition, Long>();
-        publishers.forEach(publisher ->
-                publisher.acknowledgedEnds().forEach((partition, end) -> ends.merge(partition, end, Math::max)));
-        return ends;
+        return new HashMap<>(acknowledgedEnds);
     }
 
     void awaitAnswers() {

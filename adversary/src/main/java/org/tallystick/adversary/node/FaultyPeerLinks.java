@@ -64,6 +64,8 @@ final class FaultyPeerLinks implements PeerSender {
     private boolean isUndisturbed(Lane lane) {
         return distances.rttMillis().isEmpty()
                 && !switches.isOn(Fault.ISOLATE)
+                && !switches.isOn(Fault.MUTE)
+                && !switches.isOn(Fault.LOSE_PROPOSALS)
                 && !switches.isOn(Fault.DRAG)
                 && !switches.isOn(Fault.EQUIVOCATE)
                 && !switches.isOn(Fault.TAMPER)
@@ -95,6 +97,10 @@ final class FaultyPeerLinks implements PeerSender {
     }
 
     void carry(int peer, PeerMessage message) {
+        if (message instanceof Proposal && switches.isOn(Fault.LOSE_PROPOSALS)) {
+            switches.fire(Fault.LOSE_PROPOSALS, 1);
+            return;
+        }
         long delayNanos = distances.oneWayNanos(peer);
         long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
         if (dragMillis > 0) {
@@ -102,7 +108,7 @@ final class FaultyPeerLinks implements PeerSender {
             delayNanos += TimeUnit.MILLISECONDS.toNanos(dragMillis);
         }
         lines[peer][message.lane().ordinal()].run(delayNanos, () -> {
-            if (!switches.losesMessageWith(peer)) {
+            if (!switches.losesMessageTo(peer)) {
                 network.send(peer, message);
             }
         });

@@ -31,6 +31,9 @@ final class BlockReader {
                 case READ_BACK_GAP -> events.readBackGap(small(), small(), number(), number());
                 case FAULT -> events.fault(new Fault(Fault.Effect.values()[small()], members(), number(), number()));
                 case ENDED -> events.ended(number());
+                case GIVEN_UP -> events.givenUp(message(), small() == 1);
+                case ORIGIN -> events.origin(message(), fingerprint());
+                case ATTRIBUTED -> events.attributed(message(), fingerprint());
             }
         }
     }

@@ -28,6 +28,19 @@ public interface Events {
     /** The test stopped the publisher with this send outstanding, or expected its error: no answer is owed. */
     default void abandoned(Message message) {}
 
+    /**
+     * The library ended a send with an error that its documents allow here, and the publisher's later messages go on without it.
+     *
+     * @param isAbsent the error says that the message is not in the log and never will be
+     */
+    default void givenUp(Message message, boolean isAbsent) {}
+
+    /** Where a message was sent, and by whom: see {@link Fingerprint#ofOrigin}. Its receipts and deliveries must say the same. */
+    default void origin(Message message, long origin) {}
+
+    /** The {@link #origin} that the library named with a delivery or an acknowledgement. */
+    default void attributed(Message message, long origin) {}
+
     /** The saved form of an acknowledgement's receipt. Large runs record a sample, as each takes a kilobyte or more. */
     default void receipt(Message message, long offset, long chainHash, byte[] receipt) {}
 

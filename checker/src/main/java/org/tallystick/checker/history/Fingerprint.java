@@ -24,6 +24,11 @@ public final class Fingerprint {
         return (key == null ? 0 : of(key)) ^ (value == null ? 0 : of(value));
     }
 
+    /** A topic, the index of one of its partitions, and the names of a member and its app. */
+    public static long ofOrigin(String topic, int partition, String member, String app) {
+        return of(String.join("\n", topic, Integer.toString(partition), member, app));
+    }
+
     public static long of(String text) {
         return of(text.getBytes(StandardCharsets.UTF_8));
     }

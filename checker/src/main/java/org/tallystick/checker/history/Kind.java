@@ -13,5 +13,8 @@ enum Kind {
     READ_BACK,
     READ_BACK_GAP,
     FAULT,
-    ENDED
+    ENDED,
+    GIVEN_UP,
+    ORIGIN,
+    ATTRIBUTED
 }

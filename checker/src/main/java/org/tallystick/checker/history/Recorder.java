@@ -65,6 +65,21 @@ public final class Recorder implements Events, AutoCloseable {
     }
 
     @Override
+    public void givenUp(Message message, boolean isAbsent) {
+        append(message, block -> block.start(Kind.GIVEN_UP).message(message).number(isAbsent ? 1 : 0));
+    }
+
+    @Override
+    public void origin(Message message, long origin) {
+        append(message, block -> block.start(Kind.ORIGIN).message(message).fingerprint(origin));
+    }
+
+    @Override
+    public void attributed(Message message, long origin) {
+        append(message, block -> block.start(Kind.ATTRIBUTED).message(message).fingerprint(origin));
+    }
+
+    @Override
     public void receipt(Message message, long offset, long chainHash, byte[] receipt) {
         append(
                 message,

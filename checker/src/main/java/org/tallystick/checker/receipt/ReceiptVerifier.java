@@ -22,6 +22,7 @@ public final class ReceiptVerifier {
             int partition,
             String member,
             long publisherId,
+            boolean idExpires,
             String app,
             long sequence,
             long content,
@@ -29,11 +30,17 @@ public final class ReceiptVerifier {
             long chainHash) {
         /** A history numbers partitions in its own way. The chain hash covers the partition, so that is enough. */
         public boolean shows(Message message, long acknowledgedOffset, long acknowledgedChainHash) {
-            return (message.publisher() == publisherId || message.publisher() == Fingerprint.of(app))
-                    && message.sequence() == sequence
+            boolean isOfItsId = message.publisher() == publisherId || message.publisher() == Fingerprint.of(app);
+            // An app does not know the IDs that the library draws for it. Its label and count are in the content.
+            boolean isLabelled = idExpires && !isOfItsId;
+            return (isLabelled || (isOfItsId && message.sequence() == sequence))
                     && message.content() == content
                     && acknowledgedOffset == offset
                     && acknowledgedChainHash == chainHash;
+        }
+
+        public long origin() {
+            return Fingerprint.ofOrigin(topic, partition, member, app);
         }
     }
 
@@ -71,7 +78,7 @@ public final class ReceiptVerifier {
         in.hash(); // its agreement key
         byte[] appId = in.since(sliceStart);
         in.u64(); // its instance
-        in.u64(); // its expiry
+        boolean idExpires = in.u64() != 0;
         byte[] publisherId = in.since(sliceStart);
         int partition = in.u32();
         in.u64(); // the session
@@ -104,6 +111,7 @@ public final class ReceiptVerifier {
                 run.indexOf(partition, header.group()),
                 roster.names().get(member),
                 Fingerprint.of(publisherId),
+                idExpires,
                 app,
                 firstSequence + inSlice.index(),
                 RecordFormat.contentOf(record),

@@ -1,0 +1,108 @@
+package org.tallystick.acceptance.promises;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.tallystick.checker.history.Fingerprint;
+import org.tallystick.checker.history.Message;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.PublisherId;
+
+/**
+ * A recorded publisher whose IDs expire. Sequence numbers start afresh under each ID, so it writes a label and its own
+ * count into every value, and the checker judges exactly-once and order by those.
+ */
+final class LabelledPublisher {
+    private static final AtomicInteger LABELS = new AtomicInteger();
+
+    private final Trial trial;
+    private final Identity app;
+    private final Publisher publisher;
+    private final Set<Failure> allowed;
+    private final Consumer<String> outcomes;
+    private final int label = LABELS.incrementAndGet();
+    private final Map<TopicPartition, Long> counts = new HashMap<>();
+    private final Set<PublisherId> ids = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger outstanding = new AtomicInteger();
+
+    /** Any failure but the {@code allowed} ones breaks a promise. {@code outcomes} is told of those, and of each new ID. */
+    LabelledPublisher(Trial trial, Identity app, Publisher publisher, Set<Failure> allowed, Consumer<String> outcomes) {
+        this.trial = trial;
+        this.app = app;
+        this.publisher = publisher;
+        this.allowed = allowed;
+        this.outcomes = outcomes;
+    }
+
+    static Message messageOf(int partition, byte[] value) {
+        var fields = ByteBuffer.wrap(value);
+        return new Message(partition, fields.getInt(), fields.getLong(), Fingerprint.ofContent(null, value));
+    }
+
+    /** Completes once the outcome is recorded, whatever it is. */
+    synchronized CompletableFuture<?> send(TopicPartition partition, int bytes) {
+        byte[] value = new byte[bytes];
+        ThreadLocalRandom.current().nextBytes(value);
+        ByteBuffer.wrap(value).putInt(label).putLong(counts.merge(partition, 1L, Long::sum) - 1);
+        Message message = messageOf(trial.idOf(partition), value);
+        long sentMs = System.currentTimeMillis();
+        outstanding.incrementAndGet();
+        trial.recordSent(message, partition, app);
+        return publisher
+                .send(OutgoingMessage.of(partition.topic(), value).withPartition(partition.partition()))
+                .handle((receipt, error) -> {
+                    if (error == null) {
+                        trial.recordAcknowledged(message, partition, receipt, app);
+                        noteId(receipt, sentMs);
+                    } else {
+                        failed(message, Wait.cause(error));
+                    }
+                    return outstanding.decrementAndGet();
+                });
+    }
+
+    int outstanding() {
+        return outstanding.get();
+    }
+
+    void close() {
+        publisher.abort();
+    }
+
+    @Override
+    public String toString() {
+        return "publisher %d of %s, which awaits %d".formatted(label, app.credential().app(), outstanding());
+    }
+
+    private void noteId(Receipt receipt, long sentMs) {
+        if (ids.add(receipt.publisher()) && ids.size() > 1) {
+            outcomes.accept("renewals");
+        }
+        // An ID is used for the first half of its life, so this message has waited for a whole ID to expire.
+        if (receipt.timeMillis() - sentMs > ExpiringLoad.ID_LIFE.toMillis() / 2
+                && ids.stream().anyMatch(id -> id.expiresAtMillis() > sentMs && id.isExpiredAt(receipt.timeMillis()))) {
+            outcomes.accept("messages that outlived an ID");
+        }
+    }
+
+    private void failed(Message message, Throwable error) {
+        if (error instanceof ClientException refusal && allowed.contains(refusal.failure())) {
+            trial.recorder.givenUp(message, refusal.failure() != Failure.OUTCOME_UNKNOWN);
+            outcomes.accept(refusal.failure().name());
+        } else {
+            trial.recorder.failed(message, error.toString());
+        }
+    }
+}
