@@ -90,7 +90,9 @@ final class ExpiringLoad implements AutoCloseable {
         close();
         var all = new ArrayList<>(renewing);
         jobs.forEach(job -> all.add(job.publisher()));
-        Wait.until(() -> "these had their answers: " + waiting(all), () -> waiting(all).isEmpty());
+        Wait.until(
+                () -> "these had their answers: " + waiting(all),
+                () -> waiting(all).isEmpty());
     }
 
     @Override
@@ -152,8 +154,8 @@ final class ExpiringLoad implements AutoCloseable {
     private void addJob() {
         long expiresAtMillis = System.currentTimeMillis() + random.nextInt(1_000, 8_000);
         PublisherOptions options = PublisherOptions.DEFAULT.withId(random.nextInt(1 << 28), expiresAtMillis);
-        jobs.add(
-                new Job(publisher(jobRunner, options, Set.of(Failure.ID_EXPIRED, Failure.OVER_QUOTA)), expiresAtMillis));
+        jobs.add(new Job(
+                publisher(jobRunner, options, Set.of(Failure.ID_EXPIRED, Failure.OVER_QUOTA)), expiresAtMillis));
     }
 
     private LabelledPublisher publisher(App app, PublisherOptions options, Set<Failure> allowed) {

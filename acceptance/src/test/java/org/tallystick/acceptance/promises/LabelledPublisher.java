@@ -83,7 +83,8 @@ final class LabelledPublisher {
 
     @Override
     public String toString() {
-        return "publisher %d of %s, which awaits %d".formatted(label, app.credential().app(), outstanding());
+        return "publisher %d of %s, which awaits %d"
+                .formatted(label, app.credential().app(), outstanding());
     }
 
     private void noteId(Receipt receipt, long sentMs) {

@@ -156,6 +156,7 @@ public final class OutageStorm {
     }
 
     private void note(String event) {
-        System.out.printf("%tT, %d s in: %s%n", System.currentTimeMillis(), elapsed().toSeconds(), event);
+        System.out.printf(
+                "%tT, %d s in: %s%n", System.currentTimeMillis(), elapsed().toSeconds(), event);
     }
 }
