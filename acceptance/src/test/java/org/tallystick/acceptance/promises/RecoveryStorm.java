@@ -114,7 +114,10 @@ public final class RecoveryStorm {
     private void recover(int number, List<Integer> members, String without) {
         String shared = "recovery-" + number;
         for (int member : shuffled(members)) {
-            onStopped(member, "report %s " + shared + " --number " + number, "supply %s " + shared);
+            onStopped(member, "report %s " + shared + " --number " + number);
+        }
+        for (int member : shuffled(members)) {
+            onStopped(member, "supply %s " + shared);
         }
         for (int member : shuffled(members).subList(0, 5)) {
             assertThat(tally("recover sign %s --roster %s --authority %s%s"
@@ -137,12 +140,9 @@ public final class RecoveryStorm {
                 .formatted(shared, files.authorityFile(members.getFirst())));
     }
 
-    private void onStopped(int member, String... steps) {
-        trial.during(trial.begin(Fault.CRASH, member), () -> {
-            for (String step : steps) {
-                tally("recover " + step.formatted(files.configFile(member)));
-            }
-        });
+    private void onStopped(int member, String step) {
+        trial.during(
+                trial.begin(Fault.CRASH, member), () -> tally("recover " + step.formatted(files.configFile(member))));
     }
 
     /** Shows that the recovery is needed. It also gives the emptied nodes some time to catch up, but perhaps not enough. */

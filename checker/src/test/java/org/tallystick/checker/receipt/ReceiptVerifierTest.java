@@ -133,6 +133,29 @@ class ReceiptVerifierTest {
         assertThat(verdict.receiptsVerified()).isEqualTo(1);
     }
 
+    @Test
+    void theCheckerReportsAReceiptThatNamesAnotherTopicOrMember() throws Exception {
+        byte[] receipt = forge.receipt();
+        long chainHash = verifier.verify(receipt).chainHash();
+        List<Long> origins = List.of(
+                Fingerprint.ofOrigin(ReceiptForge.TOPIC, 1, "m1", ReceiptForge.APP),
+                Fingerprint.ofOrigin("another", 1, "m1", ReceiptForge.APP),
+                Fingerprint.ofOrigin(ReceiptForge.TOPIC, 1, "m2", ReceiptForge.APP));
+        try (var recorder = Recorder.create(directory, "load")) {
+            for (int partition = 0; partition < origins.size(); partition++) {
+                var message = new Message(partition, MESSAGE.publisher(), MESSAGE.sequence(), MESSAGE.content());
+                recorder.sent(message, 1_000);
+                recorder.abandoned(message);
+                recorder.origin(message, origins.get(partition));
+                recorder.receipt(message, 44, chainHash, receipt);
+            }
+        }
+
+        var verdict = Checker.judge(directory, Rules.forMembers(7).withRoster(roster));
+        assertThat(verdict.violations()).isEqualTo(Map.of(Violation.WRONG_ORIGIN, 2L));
+        assertThat(verdict.violationsByPartition()).containsOnlyKeys(1, 2);
+    }
+
     private void expectRefusal(String why, Consumer<ReceiptForge> flaw) {
         var wrong = new ReceiptForge("tidewater");
         flaw.accept(wrong);
