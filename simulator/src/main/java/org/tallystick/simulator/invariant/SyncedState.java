@@ -86,7 +86,10 @@ final class SyncedState {
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             // A vote may share its flush with the release of its batch. What a restart needs is checked by firstLossIn.
-            case JournalRecord.Released _, JournalRecord.Amnesia _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Released _,
+                    JournalRecord.Amnesia _,
+                    JournalRecord.RecoveryStatus _,
+                    JournalRecord.Skipped _ -> {}
         }
     }
 
