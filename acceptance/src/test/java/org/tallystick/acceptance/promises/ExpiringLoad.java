@@ -80,6 +80,12 @@ final class ExpiringLoad implements AutoCloseable {
         }
     }
 
+    /** A publisher that the story steers. It may lose track of a message, as docs/client.md allows in an idle partition. */
+    LabelledPublisher forIdlePartitions() {
+        return publisher(
+                apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), Set.of(Failure.OUTCOME_UNKNOWN));
+    }
+
     /** How often each failure and each kind of renewal occurred. A story shows with it that it reached them. */
     Map<String, Integer> outcomes() {
         return outcomes;

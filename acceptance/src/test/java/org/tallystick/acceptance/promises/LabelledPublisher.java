@@ -51,8 +51,8 @@ final class LabelledPublisher {
         return new Message(partition, fields.getInt(), fields.getLong(), Fingerprint.ofContent(null, value));
     }
 
-    /** Completes once the outcome is recorded, whatever it is. */
-    synchronized CompletableFuture<?> send(TopicPartition partition, int bytes) {
+    /** Completes once the outcome is recorded, with whether it is an acknowledgement. */
+    synchronized CompletableFuture<Boolean> send(TopicPartition partition, int bytes) {
         byte[] value = new byte[bytes];
         ThreadLocalRandom.current().nextBytes(value);
         ByteBuffer.wrap(value).putInt(label).putLong(counts.merge(partition, 1L, Long::sum) - 1);
@@ -69,7 +69,8 @@ final class LabelledPublisher {
                     } else {
                         failed(message, Wait.cause(error));
                     }
-                    return outstanding.decrementAndGet();
+                    outstanding.decrementAndGet();
+                    return error == null;
                 });
     }
 

@@ -40,6 +40,7 @@ public final class OutageStorm {
     private final long seed;
     private final List<Integer> liars;
     private final List<Fault> lies = new ArrayList<>(LIES);
+    private final List<TopicPartition> idle;
     private final Load named;
     private final ExpiringLoad expiring;
     private final long startNanos;
@@ -54,7 +55,7 @@ public final class OutageStorm {
         Collections.shuffle(lies, random);
         var partitions = new ArrayList<TopicPartition>(trial.createTopic("early", 7));
         // Partitions beyond these have the least budget of publisher IDs.
-        trial.createTopic("idle", 520);
+        this.idle = trial.createTopic("idle", 520).subList(0, 14);
         partitions.addAll(trial.createTopic("late", 7));
         this.named = Load.start(trial, partitions);
         this.startNanos = System.nanoTime();
@@ -73,12 +74,20 @@ public final class OutageStorm {
                 expiring;
                 var _ = trial.begin(Fault.EQUIVOCATE, liars.toArray(Integer[]::new))) {
             note("the liars are " + liars);
+            LabelledPublisher visitor = expiring.forIdlePartitions();
+            Wait.on(visitor.send(idle.getFirst(), 100));
             roundsUntil(LOSS_FROM.minusSeconds(20));
             Wait.until("the long loss was due", () -> elapsed().compareTo(LOSS_FROM) >= 0);
-            round("long loss", this::loseMessagesForLong);
+            round("long loss", () -> loseMessagesForLong(visitor));
+            // Its ID has expired with messages waiting in partitions that never logged it. That must not hold up its
+            // next.
+            idle.forEach(partition -> visitor.send(partition, 100));
             round("power cut", this::cutPower);
             roundsUntil(LAST_ROUND);
             expiring.finish();
+            Wait.until(() -> "all was answered for " + visitor, () -> visitor.outstanding() == 0);
+            idle.forEach(partition ->
+                    assertThat(Wait.on(visitor.send(partition, 100))).isTrue());
             // So that the readers pass whatever was logged late.
             named.awaitProgress();
         }
@@ -122,11 +131,12 @@ public final class OutageStorm {
     }
 
     /** About 90 MB wait meanwhile, which is more than a replica holds uncertified on one member's word. */
-    private void loseMessagesForLong() {
+    private void loseMessagesForLong(LabelledPublisher visitor) {
         Fault loss = seed % 2 == 0 ? Fault.LOSE_PROPOSALS : Fault.MUTE;
         List<Integer> senders = loss == Fault.MUTE ? some(random.nextInt(3, 5)) : ALL;
         note(loss.label() + " " + senders);
         trial.during(trial.begin(loss, senders.toArray(Integer[]::new)), () -> {
+            idle.forEach(partition -> visitor.send(partition, 100));
             expiring.burst(360, 250_000);
             Wait.pass(LOSS_UNTIL.minus(elapsed()));
         });
