@@ -3,6 +3,7 @@ package org.tallystick.gateway.fetch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,15 @@ public final class Receipts {
         return topic != null && isReceiptsTopic(topic) ? topic.substring(PREFIX.length()) : topic;
     }
 
+    /** Those of the message that it proves. */
+    private static List<RecordHeader> headersOf(Receipt receipt, App app) {
+        return OutgoingBatch.verifiedHeaders(
+                receipt.publisherMember(app.client().roster()),
+                receipt.publisher().app().name(),
+                receipt.timeMillis(),
+                receipt.chainHash());
+    }
+
     /** One receipt for each fetch. It never fails. */
     static CompletableFuture<PartitionData> fetch(App app, TopicPartition twin, long offset) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
@@ -39,7 +49,10 @@ public final class Receipts {
                         Receipt receipt = found.orElseThrow(() ->
                                 new OffsetOutOfRangeException(partition + " does not hold offset " + offset + "."));
                         var batch = new OutgoingBatch(offset, 0, 0, true);
-                        batch.add(new Content(null, receipt.encode(), List.of(), null), receipt.timeMillis());
+                        batch.add(
+                                new Content(null, receipt.encode(), List.of(), null),
+                                headersOf(receipt, app),
+                                receipt.timeMillis());
                         return Fetches.served(twin.partition(), span, offset + 1, batch.build());
                     });
                 }))
