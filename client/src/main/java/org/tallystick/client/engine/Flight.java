@@ -72,6 +72,10 @@ final class Flight extends Line.Item<Flight> {
                         || (other.session() > header.session() && other.nextSequence() <= header.firstSequence()));
     }
 
+    boolean wasRefusedBy(int member, Refusal reason) {
+        return refusers != null && (refusers[reason.ordinal()] & 1 << member) != 0;
+    }
+
     /** Returns how many members have given this reason. */
     int countRefusal(int member, Refusal reason) {
         if (refusers == null) {

@@ -294,7 +294,8 @@ final class Outbox implements Traffic {
                             + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
         if (flight.lane.couldBeRefused(flight, reason)) {
-            if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason)) {
+            boolean isRepeat = route.uses(from) && flight.wasRefusedBy(from.member, reason);
+            if (flight.countRefusal(from.member, reason) >= refusalsNeeded(reason, isRepeat)) {
                 believe(flight, reason);
                 return;
             }
@@ -325,8 +326,16 @@ final class Outbox implements Traffic {
         return publisher.isExpiredAt(context.wallMillis - ExpiryInquiry.MARGIN_MILLIS);
     }
 
-    /** An honest member that is behind sees a gap where there is none. A quorum includes one that holds the whole log. */
-    private int refusalsNeeded(Refusal reason) {
+    /**
+     * An honest member that is behind sees a gap where there is none. A quorum includes one that holds the whole log.
+     *
+     * <p>Room comes back at each member at a slightly different moment, so one may have taken the slice that the rest refuse.
+     * Unless all refuse it, the member in use must do so again after the hold, by when it would have that room too.
+     */
+    private int refusalsNeeded(Refusal reason, boolean isRepeat) {
+        if (reason == Refusal.OVER_QUOTA && !isRepeat) {
+            return context.members().size();
+        }
         return reason == Refusal.SEQUENCE_GAP ? context.quorum() : context.maxFaulty() + 1;
     }
 

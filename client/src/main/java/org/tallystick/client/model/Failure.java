@@ -34,8 +34,8 @@ public enum Failure {
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
     RECEIPT_EXPIRED,
     /**
-     * f+1 members say that the app or its member has used up its budget in the partition. The message is not in the log. Only a
-     * member that has kept it could put it there later, at most once.
+     * f+1 members say that the app or its member has used up its budget in the partition. That is no proof of absence: a
+     * member that has kept the message could still log it, at most once. It takes a liar, or a fault just as room comes back.
      */
     OVER_QUOTA,
     /** The publisher's fixed ID has expired. The message is not in the log and never will be. Proven. */

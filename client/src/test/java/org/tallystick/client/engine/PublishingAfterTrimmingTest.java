@@ -131,4 +131,29 @@ class PublishingAfterTrimmingTest {
                         .failure())
                 .isEqualTo(Failure.OVER_QUOTA);
     }
+
+    @Test
+    void aSliceThatOneMemberTakesJustAsRoomComesBackIsNotReportedAsRefused() {
+        Function<Slice, @Nullable ToClient> refuseUntilLogged =
+                slice -> exchange.loggedTexts(FIRST_ID).isEmpty()
+                        ? ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA)
+                        : null;
+        exchange.nodes.subList(0, 6).forEach(node -> node.answersInstead = refuseUntilLogged);
+
+        var future = publisher.send(text("a"));
+        exchange.runUntil(
+                () -> future.isDone() && !exchange.loggedTexts(FIRST_ID).isEmpty());
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
+        assertThat(future).isCompleted();
+    }
+
+    @Test
+    void silentMembersDoNotHoldUpARefusalForWantOfRoom() {
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA));
+        exchange.nodes.subList(5, 7).forEach(node -> node.isFrozen = true);
+
+        assertThat(exchange.failureOf(publisher.send(text("a"))).failure()).isEqualTo(Failure.OVER_QUOTA);
+    }
 }
