@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
@@ -27,6 +28,9 @@ import org.tallystick.client.model.TopicPartition;
  */
 final class ExpiringLoad implements AutoCloseable {
     static final Duration ID_LIFE = Duration.ofMinutes(5);
+
+    /** From docs/client-protocol.md. */
+    private static final Duration PROOF_WAIT = Duration.ofMinutes(2);
 
     private static final int TICK_MILLIS = 100;
     private static final int TICKS_PER_PUBLISHER = 100;
@@ -49,6 +53,8 @@ final class ExpiringLoad implements AutoCloseable {
     private final List<Job> jobs = new ArrayList<>();
     private final Map<String, Integer> outcomes = new ConcurrentSkipListMap<>();
     private final Thread thread = new Thread(this::run, "expiring-load");
+    private volatile long haltedFromMillis;
+    private volatile long haltedUntilMillis;
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
@@ -83,7 +89,15 @@ final class ExpiringLoad implements AutoCloseable {
     /** A publisher that the story steers. It may lose track of a message, as docs/client.md allows in an idle partition. */
     LabelledPublisher forIdlePartitions() {
         return publisher(
-                apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), Set.of(Failure.OUTCOME_UNKNOWN));
+                apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), Failure.OUTCOME_UNKNOWN::equals);
+    }
+
+    /** Runs the part of a story in which nothing can be certified for minutes. */
+    void duringHalt(Runnable halt) {
+        haltedFromMillis = System.currentTimeMillis();
+        haltedUntilMillis = Long.MAX_VALUE;
+        halt.run();
+        haltedUntilMillis = System.currentTimeMillis();
     }
 
     /** How often each failure and each kind of renewal occurred. A story shows with it that it reached them. */
@@ -150,9 +164,9 @@ final class ExpiringLoad implements AutoCloseable {
             renewing.add(publisher(
                     app,
                     options.withDeliveryTimeout(Duration.ofSeconds(4)),
-                    Set.of(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN)));
+                    Set.of(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN)::contains));
         } else {
-            renewing.add(publisher(app, options, Set.of()));
+            renewing.add(publisher(app, options, _ -> false));
             patient.add(renewing.getLast());
         }
     }
@@ -161,10 +175,19 @@ final class ExpiringLoad implements AutoCloseable {
         long expiresAtMillis = System.currentTimeMillis() + random.nextInt(1_000, 8_000);
         PublisherOptions options = PublisherOptions.DEFAULT.withId(random.nextInt(1 << 28), expiresAtMillis);
         jobs.add(new Job(
-                publisher(jobRunner, options, Set.of(Failure.ID_EXPIRED, Failure.OVER_QUOTA)), expiresAtMillis));
+                publisher(jobRunner, options, failure -> mayEndAJob(failure, expiresAtMillis)), expiresAtMillis));
     }
 
-    private LabelledPublisher publisher(App app, PublisherOptions options, Set<Failure> allowed) {
+    /** The library stops waiting for a proof of absence in the end. Only a halt excuses the members from giving one before. */
+    private boolean mayEndAJob(Failure failure, long expiresAtMillis) {
+        boolean wasUnprovable = expiresAtMillis < haltedUntilMillis
+                && System.currentTimeMillis() >= Math.max(expiresAtMillis + PROOF_WAIT.toMillis(), haltedFromMillis);
+        return failure == Failure.ID_EXPIRED
+                || failure == Failure.OVER_QUOTA
+                || (failure == Failure.OUTCOME_UNKNOWN && wasUnprovable);
+    }
+
+    private LabelledPublisher publisher(App app, PublisherOptions options, Predicate<Failure> allowed) {
         return new LabelledPublisher(
                 trial,
                 app.identity(),

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.Message;
 import org.tallystick.client.Publisher;
@@ -30,7 +31,7 @@ final class LabelledPublisher {
     private final Trial trial;
     private final Identity app;
     private final Publisher publisher;
-    private final Set<Failure> allowed;
+    private final Predicate<Failure> allowed;
     private final Consumer<String> outcomes;
     private final int label = LABELS.incrementAndGet();
     private final Map<TopicPartition, Long> counts = new HashMap<>();
@@ -38,7 +39,8 @@ final class LabelledPublisher {
     private final AtomicInteger outstanding = new AtomicInteger();
 
     /** Any failure but the {@code allowed} ones breaks a promise. {@code outcomes} is told of those, and of each new ID. */
-    LabelledPublisher(Trial trial, Identity app, Publisher publisher, Set<Failure> allowed, Consumer<String> outcomes) {
+    LabelledPublisher(
+            Trial trial, Identity app, Publisher publisher, Predicate<Failure> allowed, Consumer<String> outcomes) {
         this.trial = trial;
         this.app = app;
         this.publisher = publisher;
@@ -100,7 +102,7 @@ final class LabelledPublisher {
     }
 
     private void failed(Message message, Throwable error) {
-        if (error instanceof ClientException refusal && allowed.contains(refusal.failure())) {
+        if (error instanceof ClientException refusal && allowed.test(refusal.failure())) {
             trial.recorder.givenUp(message, refusal.failure() != Failure.OUTCOME_UNKNOWN);
             outcomes.accept(refusal.failure().name());
         } else {

@@ -27,13 +27,13 @@ public final class OutageStorm {
     private static final List<Fault> LIES =
             List.of(Fault.MUTE, Fault.TAMPER, Fault.CENSOR, Fault.STALE, Fault.DRAG, Fault.SPAM, Fault.STRIP_TAGS);
 
-    /** From just before the first publishers renew their IDs until those have expired. */
+    /** Just before the first publishers renew their IDs. */
     private static final Duration LOSS_FROM = Duration.ofSeconds(130);
 
-    private static final Duration LOSS_UNTIL = ExpiringLoad.ID_LIFE.plusSeconds(15);
+    /** Over half an ID's life, so that those which were about to be renewed expire with messages waiting. */
+    private static final Duration LOSS = Duration.ofSeconds(185);
 
-    /** The IDs that were drawn at half the first ones' life are renewed in turn before this. */
-    private static final Duration LAST_ROUND = LOSS_UNTIL.plusSeconds(90);
+    private static final Duration LAST_ROUND = LOSS_FROM.plus(LOSS).plusSeconds(90);
 
     private final Trial trial;
     private final Random random;
@@ -78,7 +78,7 @@ public final class OutageStorm {
             Wait.on(visitor.send(idle.getFirst(), 100));
             roundsUntil(LOSS_FROM.minusSeconds(20));
             Wait.until("the long loss was due", () -> elapsed().compareTo(LOSS_FROM) >= 0);
-            round("long loss", () -> loseMessagesForLong(visitor));
+            round("long loss", () -> expiring.duringHalt(() -> loseMessagesForLong(visitor)));
             // Its ID has expired with messages waiting in partitions that never logged it. That must not hold up its
             // next.
             idle.forEach(partition -> visitor.send(partition, 100));
@@ -138,7 +138,7 @@ public final class OutageStorm {
         trial.during(trial.begin(loss, senders.toArray(Integer[]::new)), () -> {
             idle.forEach(partition -> visitor.send(partition, 100));
             expiring.burst(360, 250_000);
-            Wait.pass(LOSS_UNTIL.minus(elapsed()));
+            Wait.pass(LOSS);
         });
     }
 

@@ -61,7 +61,7 @@ public final class RecoveryStorm {
                 expiring) {
             awaitProgress();
             loseThreeDisks();
-            recover(1, ALL, "");
+            expiring.duringHalt(() -> recover(1, ALL, ""));
             awaitVoting(ALL);
             try (var _ = begin(Fault.EQUIVOCATE, liars);
                     var _ = begin(Fault.TAMPER, liars)) {
@@ -72,7 +72,7 @@ public final class RecoveryStorm {
                     awaitHalt();
                 }
                 // They come back to the old views with all that they hold, and have never reported.
-                recover(2, honest, " --without " + String.join(",", names(liars)));
+                expiring.duringHalt(() -> recover(2, honest, " --without " + String.join(",", names(liars))));
                 awaitVoting(honest);
                 trial.during(begin(Fault.CRASH, liars), this::awaitProgress);
             }
