@@ -393,7 +393,7 @@ final class Partition {
             context.leaderChanges++;
             hasNewLeader = true;
         }
-        timers.onNewView(context.now, leader != formerLeader && !wasPlanned);
+        timers.onNewView(context, leader != formerLeader && !wasPlanned);
         ballots().onEntering(view);
         markChanged();
     }
@@ -430,6 +430,11 @@ final class Partition {
         return true;
     }
 
+    /** True while {@link #startFrom} could start its view. */
+    boolean awaitsBase() {
+        return !isStarted && preparedView < view;
+    }
+
     /** True if its view has started, and it has prepared nothing there yet. */
     boolean awaitsFirstProposal() {
         return isStarted && preparedView < view;
@@ -440,12 +445,10 @@ final class Partition {
      * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.
      */
     void releaseUnproven() {
-        if (awaitsFirstProposal() && leader == context.self()) {
-            // It must not start its view twice, and its base was its own lock.
-            return;
-        }
         Set<Digest> proven = provenBatches();
-        if (chain.backNoMoreThan(proven)) {
+        // A leader must not start its view twice, so it keeps its base until it has proposed it.
+        boolean keepsBase = awaitsFirstProposal() && leader == context.self();
+        if (!keepsBase && chain.backNoMoreThan(proven)) {
             // Without a vote in this view, only the base kept it from preparing a rival of the base.
             isStarted = preparedView == view;
             mayPropose = false;

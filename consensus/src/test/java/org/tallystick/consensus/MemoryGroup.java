@@ -20,7 +20,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Authentic;
 import org.tallystick.consensus.inspect.Inspector;
@@ -47,13 +49,16 @@ import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Admission;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -281,6 +286,48 @@ final class MemoryGroup {
     void restartFrom(int member, RecoveredState disk) {
         hosts.get(member).isUp = false;
         hosts.set(member, new Host(member, disk));
+    }
+
+    /** Its disk holds what {@link #createPartitions} logged, and that vote without its batch. */
+    void restartHavingPrepared(int member, Leaf prepared) {
+        List<CertifiedRange> ranges =
+                Objects.requireNonNull(hosts.get(member).log.get(0));
+        List<Batch> batches =
+                ranges.stream().flatMap(range -> range.batches().stream()).toList();
+        LogSummary summary = LogSummary.empty(ChainHead.genesis(roster.exchange(), 0));
+        batches.forEach(summary::add);
+        var governance = new RecoveredPartition(
+                0,
+                0,
+                0,
+                batches.getLast().head(),
+                new SequenceTable(List.of()),
+                List.of(),
+                null,
+                null,
+                ranges.getLast().certificate(),
+                summary);
+        var voted = new RecoveredPartition(
+                prepared.partition(),
+                prepared.view(),
+                prepared.view(),
+                null,
+                new SequenceTable(List.of()),
+                List.of(),
+                prepared,
+                null,
+                null,
+                null);
+        long counter = Statement.Progress.counterAt(0, wallMillis() + 1);
+        restartFrom(
+                member,
+                new RecoveredState(
+                        counter,
+                        false,
+                        List.of(),
+                        batches,
+                        List.of(governance, voted),
+                        JournalRecord.RecoveryStatus.NONE));
     }
 
     void runFor(long micros) {

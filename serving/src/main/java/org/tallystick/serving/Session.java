@@ -144,6 +144,10 @@ public final class Session {
         link.setPaused(pauses);
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     boolean isWritable() {
         return !isClosed && !isOverrun && link.isWritable();
     }
@@ -196,6 +200,9 @@ public final class Session {
     void settle() {
         subscriptions.catchUp();
         isUnsettled = false;
+        if (isClosed) {
+            publishing.stopListeningIfDone();
+        }
         if (isOverrun) {
             drop("the client has stopped reading, and the node needs the memory");
         } else if (!isClosed) {

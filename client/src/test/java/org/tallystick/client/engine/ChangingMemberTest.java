@@ -112,6 +112,31 @@ class ChangingMemberTest {
     }
 
     @Test
+    void aClientThatIsShortOfCpuDoesNotTakeItsOwnDelayForTheMembers() {
+        PublisherEngine publisher = connectedPublisher();
+        for (int i = 0; i < 5; i++) {
+            var sent = publisher.send(text("trade " + i));
+            while (!sent.isDone()) {
+                exchange.starveClientsFor(1_500);
+            }
+        }
+
+        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+    }
+
+    @Test
+    void aClientThatIsShortOfCpuStillLeavesAFrozenMember() {
+        PublisherEngine publisher = connectedPublisher();
+        exchange.home().isFrozen = true;
+        var sent = publisher.send(text("second"));
+        for (int i = 0; i < 50; i++) {
+            exchange.starveClientsFor(200);
+        }
+
+        assertThat(sent).isCompleted();
+    }
+
+    @Test
     void aPublisherLeavesAMemberThatCensorsOnePartition() {
         PublisherEngine publisher = connectedPublisher();
         exchange.home().answersInstead = slice -> slice.header().partition() == FIRST_ID ? new ToClient.Pong(0) : null;
