@@ -1,4 +1,4 @@
-# Storms: checking the gateway and roster changes from outside
+# Storms: checking the promises from outside
 
 **Problem.** Governance, roster changes, the Kafka gateway, evidence and the packed journal arrived together. Their builders' tests apply one
 fault at a time. None killed the gateway while nodes failed, or cut the power during a change of keys.
@@ -51,3 +51,47 @@ starvation, but does not show that recovery is free of a storm of its own: there
 each node held to a fraction of a core would show how much of it is a storm.
 
 **Not covered.** No storm changes a right or a rate, adds a group or lets history expire. The gateway's app is censored only if member 6 lies, which it did in one seed.
+
+## Expiring IDs, resuming and recovery
+
+**Problem.** Every independent check published under named IDs, although the library's default had become IDs that expire. None looked at the topic and member that a
+delivery or receipt names, none lost messages in one direction, and none ran through a recovery.
+
+**What was built.** The checker has two more kinds of violation. WRONG_ORIGIN compares the topic, partition, member and app of every delivery and receipt with what the sender knew.
+REFUSED_BUT_LOGGED finds a message that its publisher was told is absent. An app does not know the IDs that the library draws, so it writes a label and a count into each value, and
+exactly-once and order are judged by those. There are two more faults, `mute` and `lose_proposals`, and two more storms.
+
+- *Outages.* Two members equivocate throughout, and tell one more lie in each round, or fall silent. Each round has an accident, after which every publisher must get on in every partition. An ID
+  lives at least five minutes, so the storm takes nine, and one loss lasts 185 s with 90 MB waiting. Jobs under fixed IDs of a few seconds draw proofs of absence and use up their app's budget.
+- *Recovery.* Three disks are lost while the newest acknowledgements rest on them. Later one is, and two liars never report. Members report and enact one by one, with a power cut in between.
+
+**What it found.**
+
+1. *A message failed with `OVER_QUOTA`, and was in the log.* The history shows it sent at the moment when the app's budget came back, before the next accident. By our reading f + 1 members refused it, and another
+   took it. The client now believes that refusal only if all members give it, or the one in use repeats it after the hold. It is still no proof, and the documents say so.
+2. *In a halt, a message's outcome becomes unknown two minutes after its ID expires,* even in a busy partition. That is the rule in client-protocol.md, but client.md listed only other causes, and the storm had
+   followed client.md. The answer is true, and a client cannot tell a halted partition from an idle one. So the guide was corrected. The storm allows it for a job alone, in a halt that the story
+   declares, and no sooner than those two minutes.
+3. *Once, everyone had got on only 70 s after a short loss,* with both liars silent, just after a power cut. Acknowledgements were back at once in every partition, and the slowest took 25 s. That leaves a subscriber.
+   **We did not find why.** The same seed's later run took 23 s at most.
+
+The machine had 32 cores and a load average of 25 to 100. A commit with a plus was merged with changes that had not yet landed, chiefly the new view changes or the recovery.
+
+| Commit | Run | Seeds | Acknowledged | Result |
+|---|---|---|---|---|
+| b77d211 | `pile-up`, scale 0.5 | 8100 | 121,207, all | Held |
+| ac93c3c + | outages | 502 | 122,069 | **Failed**: findings 1 and 2 |
+| | outages | 503 | 138,755 | **Failed**: finding 2. Finding 3 was seen here. |
+| 43ce951 + | recovery | 601 | 50,483 | Held. A first try stopped because the storm ran `supply` too early. |
+| 5ee244a | recovery; roster; gateway | 612; 613; 614 | 42,012; 21,538; 151,734 | Held |
+| b3598a8 + | outages | 502, 503 | 140,182; 170,244 | Held, with 75 renewals, 732 messages that outlived an ID, 12,703 proofs of absence and 3,000 refusals for want of room. All had got on at most 18 s after the long loss, and 12 s after a power cut. |
+| 135320d | `pile-up`, scale 0.5; `power-cuts` and `lies-and-expiry`, 0.3 | 705; 706; 707 | 120,072; 88,124; 83,185, all | Held |
+| 7b99a84 | recovery; roster; gateway | 802; 803; 804 | 42,738; 19,389; 195,230 | Held |
+
+No run lost, doubled or reordered an acknowledged message, or named a wrong topic or member.
+
+**Can the storm of outages fail?** It did, twice, but never for want of progress. With the simulator's planted bug `abandoned-batches-kept` in 7b99a84, seed 502 still held. So it is no regression
+test for that wedge, and we did not find out why it misses it. `ProgressTest` and the simulator cover it.
+
+**Not covered.** No storm attacks a node's memory or disk, forges a report, causes a loss in a recovery, or replays a slice after its row has gone. The race of finding 1 has one chance a minute in each full
+partition, so two clean runs say little about it: its test in the client does.
