@@ -324,7 +324,8 @@ final class Topics {
 
     private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
         int groups = roster.groups().size();
-        if (charter.number() < groups && roster.group(charter.number()).equals(charter.group())) {
+        // A change of the roster may have replaced one of its nodes since.
+        if (charter.number() < groups && roster.firstGroup(charter.number()).equals(charter.group())) {
             result.complete(roster);
             return;
         }
