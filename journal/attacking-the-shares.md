@@ -38,7 +38,7 @@ A share must be a function of the chain, and when a node archives is not. So we 
 
 We built [the last](../docs/storage.md#open-blocks). `OpenBlocksTest` sends one empty message to each of 40 partitions with 128 rows, in each of 100 rounds of archiving. History and index took
 **36.5 times** the charge before, and **1.41 times** now. That is under 2 because the last block is still open. The state file reached 27.5 KB a partition, rows included, so the 15 KB above
-had forgotten the block's own start. The run on real nodes was not repeated.
+had forgotten the block's own start. Rows had 48 bytes in these runs. The run on real nodes was not repeated.
 
 We first meant to let the block in the journal go on growing across checkpoints. Then a checkpoint would have had to change a block while appends extend it. Instead every checkpoint still ends it,
 and joins it to an open block that never changes, outside the lock. Appends do what they did before.
@@ -50,5 +50,5 @@ Checkpoints were a second leak. One is 456 bytes, a lone message brings one abou
 512 bytes to each member whose messages a checkpoint seals, and 1 KiB for an ID's first slice. The founding shares went from two thirds of the disk to half, since a liar can combine the
 factor of two with files that expire unevenly: (5 × 1.2 + 2 × 4) / 7 = 2.
 
-Still open: a block holds 256 batches at most, so beyond about 600 rows in a partition the factor is above two. And open blocks stop at 512 MiB in all, because 50,000 partitions
+Still open: a block holds 256 batches at most, so beyond about 500 rows in a partition the factor is above two. And open blocks stop at 512 MiB in all, because 50,000 partitions
 with full budgets would otherwise need a state file of over 4 GB, which the format cannot hold. Beyond that limit the old cost is back.
