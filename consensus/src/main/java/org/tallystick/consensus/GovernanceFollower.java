@@ -97,7 +97,7 @@ final class GovernanceFollower {
         context.epochs.onCertified(range.last(), range::certificate);
         for (Batch batch : range.batches()) {
             context.outbox.record(new JournalRecord.Held(batch));
-            partitions.applyGovernance(batch);
+            partitions.applyGovernance(batch).forEach(heartbeats::announce);
         }
         context.outbox.record(new JournalRecord.Adopted(range.certificate().bare()));
         heightByFlush.put(context.outbox.flushOfLatestRecord(), partitions.governanceHeight());

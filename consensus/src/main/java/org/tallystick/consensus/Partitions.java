@@ -30,6 +30,8 @@ final class Partitions {
     private final Catalog catalog;
     private final Int2ObjectHashMap<Partition> byId = new Int2ObjectHashMap<>();
     private final List<Partition> all = new ArrayList<>();
+    /** What the disk holds of partitions that are yet to be created here. A recovery hands out batches ahead of the governance log. */
+    private final Map<Integer, RecoveredPartition> stored = new HashMap<>();
     /** Null in a group that only follows the log, so that no message can make it vote there. */
     private final @Nullable Partition governance;
 
@@ -41,9 +43,8 @@ final class Partitions {
     Partitions(Context context, RecoveredState recovered) {
         this.context = context;
         catalog = new Catalog(context.seat.roster());
-        var stored = new HashMap<Integer, RecoveredPartition>();
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
-        governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0, stored) : null;
+        governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0) : null;
         if (governance != null) {
             governance.placements = catalog.placements();
         }
@@ -56,7 +57,7 @@ final class Partitions {
             governance.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
             governance.mayPropose = true;
         }
-        recovered.governance().forEach(batch -> create(batch, stored));
+        recovered.governance().forEach(this::create);
         context.diskShares.onGovernance(catalog);
         rights = new Rights(context, catalog);
         rates = new Rates(context, catalog);
@@ -103,10 +104,12 @@ final class Partitions {
         return SharesInUse.of(member, catalog, context);
     }
 
-    void applyGovernance(Batch batch) {
+    /** Returns the partitions that the batch has created. */
+    List<Partition> applyGovernance(Batch batch) {
         settled.onLearned(batch.height(), context.now);
         context.outbox.hurry();
-        for (Partition partition : create(batch, Map.of())) {
+        List<Partition> created = create(batch);
+        for (Partition partition : created) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
             partition.mayPropose =
@@ -116,9 +119,10 @@ final class Partitions {
         rights.onLearned(batch.height());
         rates.onGovernance();
         context.diskShares.onGovernance(catalog);
+        return created;
     }
 
-    private List<Partition> create(Batch batch, Map<Integer, RecoveredPartition> stored) {
+    private List<Partition> create(Batch batch) {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
         List<Topic> topics = catalog.apply(batch);
@@ -132,8 +136,7 @@ final class Partitions {
             onGroupsAdded(groupsBefore);
         }
         for (Topic topic : isImpostor ? List.<Topic>of() : topics) {
-            topic.partitionsIn(context.seat.groupId())
-                    .forEach(id -> created.add(add(id, topic.createdAtHeight(), stored)));
+            topic.partitionsIn(context.seat.groupId()).forEach(id -> created.add(add(id, topic.createdAtHeight())));
         }
         return created;
     }
@@ -152,11 +155,12 @@ final class Partitions {
         }
     }
 
-    private Partition add(int id, long createdAt, Map<Integer, RecoveredPartition> stored) {
+    private Partition add(int id, long createdAt) {
         var blank =
                 new RecoveredPartition(id, 0, 0, null, new SequenceTable(List.of()), List.of(), null, null, null, null);
 
-        var partition = new Partition(context, createdAt, catalog, stored.getOrDefault(id, blank));
+        var partition =
+                new Partition(context, createdAt, catalog, Objects.requireNonNullElse(stored.remove(id), blank));
         byId.put(id, partition);
         all.add(partition);
         return partition;

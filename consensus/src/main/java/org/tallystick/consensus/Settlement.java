@@ -49,7 +49,7 @@ final class Settlement {
         certifiedBatches += path.size();
         if (partition.id == Catalog.GOVERNANCE_PARTITION) {
             context.epochs.onCertified(path.getLast(), certificate);
-            path.forEach(partitions::applyGovernance);
+            path.forEach(batch -> partitions.applyGovernance(batch).forEach(heartbeats::announce));
         }
         context.effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
         requests.onCertified(partition, path);

@@ -157,6 +157,26 @@ class RecoveryTest extends Story {
         assertThat(readAt(EAST_BANK)).containsExactly("shared", "rare 0", "rare 1", "rare 2", "after");
     }
 
+    /** The empty nodes are given the topic's batches at once, and learn only later that it exists. */
+    @Test
+    void emptyNodesTakeTheBatchesOfATopicThatTheyDoNotKnowYet() throws Exception {
+        Topic fresh = topicOf("fresh", 1);
+        exchange.runUntilCaughtUp(all);
+        members(SHIPPING_LINE, EAST_BANK).forEach(Machine::kill);
+        IntStream.range(0, 3).forEach(i -> publishTo(fresh, "rare " + i));
+        exchange.runUntilCaughtUp(members(WEST_BANK, INSURER));
+        wipe(three);
+        var run = new RecoveryRun(exchange, 1).report(all);
+        run.supply(member(INSURER));
+
+        assertThat(run.finish(all.subList(0, 5)).plan().lossCount()).isZero();
+
+        publishTo(fresh, "after");
+        exchange.runUntilCaughtUp(all.subList(0, 5));
+        SubscriberApp reader = exchange.readerOfOnly(CUSTOMS, fresh);
+        exchange.runUntil(() -> reader.texts().size() == 4);
+    }
+
     @Test
     void anEmptyNodeStaysSilentUntilItHoldsTheBase() throws Exception {
         publishAndWait("acknowledged");
