@@ -16,14 +16,17 @@ stopped for good. `RecoveryTest` and `RecoverCommandTest` begin by showing that 
 
 - A certificate for a lost batch stays valid, and a liar may keep one. A node that took it would be on a dead branch for good. So replicas keep the bases, and refuse old certificates above them.
 - A node that is rebuilt years later needs the bases too, and partitions created after the recovery must begin in its views, since a loss in the governance log can hand out a partition ID twice. The governance log comes too late for that: a node
-  fetches a partition before it has read as far as the recovery. So surveys carry the bases, 20 bytes a partition, and a node believes f + 1 peers. Checking the authorities' signatures there would have failed once their keys were retired.
+  fetches a partition before it has read as far as the recovery. So surveys carry the bases, 52 bytes a partition, and a node believes f + 1 peers. Checking the authorities' signatures there would have failed once their keys were retired.
 - Two attestations on different branches were always evidence of a lie. After a loss, five honest members have signed such a pair. Both verifiers now require the two views to be of one recovery.
 - A running subscriber took a batch that did not continue its chain for the server's lie, and went from member to member for ever. It now stops, but only for a certificate of a later recovery than it has seen, so that a liar cannot stop it with the dead branch.
 - The report's counter is stored at the enactment, and is the report's own. Had either step raised the counter to the present time, repeating that step on an old disk would have hidden votes cast since.
 - One flag to accept losses would let a liar's loss hide an honest member's. So `--without` names members.
 
-**Checks.** On real processes with 6,000 partitions a report had 7.9 MB and an approval 120 KB. Nine rules of the replica and the planner were switched off in turn, and each time a test failed. At first none did without the lock queries, because stuck locks are also shown unasked. But that is paced at ten a second,
+**Checks.** On real processes with 6,000 partitions a report had 7.9 MB and an approval 120 KB, before a base had its hash, which adds 190 KB. Nine rules of the replica and the planner were switched off in turn, and each time a test failed. At first none did without the lock queries, because stuck locks are also shown unasked. But that is paced at ten a second,
 and a power cut under load leaves thousands, so the queries stayed and got a story with 500 partitions. `RecoveryUnderLoadTest` passed 200 seeds (`-Drecovery.seeds=200`).
+
+**What a review found.** The first version compared only ranks, which is right on one chain. But a lost branch ranks below all that follows the recovery. In a second recovery, empty nodes took it for their
+base and voted, and liars could make it the floor, above which an honest holder had nothing to supply. A node that held it also voted in the new views. `LostBranchTest` shows each.
 
 **What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it. Other groups' copies of the governance log
 are not used in a recovery of group 0. A replica keeps only the last recovery's bases.

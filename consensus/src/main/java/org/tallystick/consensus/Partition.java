@@ -54,7 +54,7 @@ final class Partition {
 
     /** True while it may have cast votes here that it no longer remembers. */
     boolean hasForgotten;
-    /** True until it holds the lock that the last recovery started it from. */
+    /** True until it {@link #holdsRecoveryBase}. */
     boolean lacksRecoveryBase;
 
     /** True if it started this view itself since its last restart, and so knows all that it proposed in it. */
@@ -149,6 +149,7 @@ final class Partition {
      */
     void followRecovery() {
         RecoveryBases recovery = context.recovery.enacted();
+        lacksRecoveryBase = !holdsRecoveryBase();
         if (recovery.number() == 0) {
             return;
         }
@@ -163,11 +164,25 @@ final class Partition {
             committedHash = chain.certified().hash();
             context.outbox.record(new JournalRecord.Committed(new Leaf(id, 0, committedHeight, committedHash)));
         }
-        RecoveryBases.Base base = recovery.of(id);
-        lacksRecoveryBase = !base.isCoveredBy(lock().leaf(), certifiedHeight());
-        if (view == firstView && !isStarted && base.height() == 0 && lockHeight == 0) {
+        if (view == firstView && !isStarted && recovery.of(id).height() == 0 && lockHeight == 0) {
             startFrom(lock().leaf());
         }
+    }
+
+    /** True if it knows the recovery that its view belongs to, and its log leads to the lock that this started it from. */
+    boolean holdsRecoveryBase() {
+        RecoveryBases recovery = context.recovery.enacted();
+        return !recovery.endsBefore(view)
+                && !holdsLostBatches()
+                && recovery.of(id).isCoveredBy(lock().leaf(), certifiedHeight());
+    }
+
+    /** True if the last recovery gave up its certified head. It must never vote again, or it would help that branch to grow. */
+    boolean holdsLostBatches() {
+        RecoveryBases recovery = context.recovery.enacted();
+        return Succession.recoveryOf(lockView) < recovery.number()
+                && recovery.of(id)
+                        .leavesOut(certifiedHeight(), chain.certified().hash());
     }
 
     /** The governance log is kept for ever. */
@@ -379,6 +394,7 @@ final class Partition {
     void enter(long laterView) {
         boolean wasPlanned = ballots().wasPlanned(laterView);
         view = laterView;
+        lacksRecoveryBase |= context.recovery.enacted().endsBefore(view);
         askedView = Math.max(askedView, view);
         context.outbox.record(new JournalRecord.View(id, view, askedView));
         viewSyncedByFlush = context.outbox.flushOfLatestRecord();

@@ -55,8 +55,7 @@ final class Recoveries {
         context.outbox.record(context.recovery);
         context.effects.note("This node has learned of recovery " + recovery.number() + " from its peers.");
         for (Partition partition : partitions.all()) {
-            if (partition.certifiedHeight() > recovery.of(partition.id).height()
-                    && recovery.givesUp(partition.lock().leaf())) {
+            if (partition.holdsLostBatches()) {
                 context.effects.note(
                         "In partition ID " + partition.id + " this node holds certified batches that recovery "
                                 + recovery.number()
@@ -73,12 +72,11 @@ final class Recoveries {
         if (!partition.lacksRecoveryBase) {
             return;
         }
-        if (context.recovery
-                .enacted()
-                .of(partition.id)
-                .isCoveredBy(partition.lock().leaf(), partition.certifiedHeight())) {
+        if (partition.holdsRecoveryBase()) {
             partition.lacksRecoveryBase = false;
             partition.hasStuckSlots = true;
+            lacking.remove(partition);
+        } else if (partition.holdsLostBatches()) {
             lacking.remove(partition);
         } else {
             lacking.putIfAbsent(partition, partition.id % peers.others().size());

@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -68,8 +69,7 @@ final class Settlement {
      * backs is shorter than the range or contradicts it, and may be dropped.
      */
     void skipTo(Partition partition, LogStart start, CertifiedRange next) {
-        if (context.recovery.enacted().givesUp(next.certificate().leaf())
-                || !partition.agreesWithItsCommit(next.batches())) {
+        if (isBarredByRecovery(partition, next.certificate()) || !partition.agreesWithItsCommit(next.batches())) {
             return;
         }
         context.outbox.record(new JournalRecord.Skipped(start));
@@ -96,7 +96,7 @@ final class Settlement {
      */
     boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough, int onTheWordOf) {
         Leaf leaf = proof.leaf();
-        if (proof.phase() == Phase.ATTEST && context.recovery.enacted().givesUp(leaf)) {
+        if (isBarredByRecovery(partition, proof)) {
             return false;
         }
         noticeRival(partition, leaf);
@@ -121,6 +121,17 @@ final class Settlement {
         }
         partition.markChanged();
         return true;
+    }
+
+    /**
+     * A replica takes no lock of a recovery's views unless it knows that the recovery has kept its certified head. Such a lock
+     * would hide for good that it is on a lost branch.
+     */
+    private boolean isBarredByRecovery(Partition partition, QuorumProof proof) {
+        RecoveryBases recovery = context.recovery.enacted();
+        return recovery.endsBefore(proof.leaf().view())
+                || partition.holdsLostBatches()
+                || (proof.phase() == Phase.ATTEST && recovery.givesUp(proof.leaf()));
     }
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */

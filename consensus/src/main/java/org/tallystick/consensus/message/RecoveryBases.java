@@ -16,7 +16,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
 
 /**
- * All that a replica needs of its group's last recovery: the number, and the rank of the lock that each partition started from.
+ * All that a replica needs of its group's last recovery: the number, and the lock that each partition started from.
  * A partition that is not listed started empty, or was created later.
  *
  * @param number 0 if the group has had no recovery
@@ -25,9 +25,9 @@ import org.tallystick.ledger.roster.Succession;
 public record RecoveryBases(int number, List<Base> bases) implements Encodable {
     public static final RecoveryBases NONE = new RecoveryBases(0, List.of());
 
-    public record Base(int partition, long view, long height) implements Encodable {
+    public record Base(int partition, long view, long height, Digest batchHash) implements Encodable {
         public static Base of(Leaf lock) {
-            return new Base(lock.partition(), lock.view(), lock.height());
+            return new Base(lock.partition(), lock.view(), lock.height(), lock.batchHash());
         }
 
         /** True for a replica that has this lock or a higher one, or has certified as much as the base holds. */
@@ -35,13 +35,18 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
             return certifiedHeight >= height || lock.outranks(view, height - 1);
         }
 
+        /** True for a batch that is surely neither the base nor an ancestor of it. */
+        public boolean leavesOut(long otherHeight, Digest otherHash) {
+            return otherHeight > height || (otherHeight == height && height > 0 && !otherHash.equals(batchHash));
+        }
+
         static Base read(ByteReader in) {
-            return new Base(in.u32(), in.u64(), in.u64());
+            return new Base(in.u32(), in.u64(), in.u64(), Digest.read(in));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u32(partition).i64(view).i64(height);
+            out.u32(partition).i64(view).i64(height).put(batchHash);
         }
     }
 
@@ -57,21 +62,27 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
     }
 
     public Base of(int partition) {
-        var empty = new Base(partition, 0, 0);
+        var empty = new Base(partition, 0, 0, new Digest(0, 0, 0, 0));
         int index = Collections.binarySearch(bases, empty, Comparator.comparingInt(Base::partition));
         return index < 0 ? empty : bases.get(index);
     }
 
     /**
      * True for a leaf from before the recovery that lies beyond its base. The log has gone on without it, so a replica
-     * must not certify it, whatever proof a liar has kept. A certified leaf that ranks no higher is an ancestor of the base.
+     * must not certify it, whatever proof a liar has kept. Rank alone does not tell, because what an earlier recovery gave up
+     * ranks below all that was certified since.
      */
     public boolean givesUp(Leaf leaf) {
         if (Succession.recoveryOf(leaf.view()) >= number) {
             return false;
         }
         Base base = of(leaf.partition());
-        return leaf.outranks(base.view(), base.height());
+        return leaf.outranks(base.view(), base.height()) || base.leavesOut(leaf.height(), leaf.batchHash());
+    }
+
+    /** True if the view belongs to a later recovery than this. */
+    public boolean endsBefore(long view) {
+        return Succession.recoveryOf(view) > number;
     }
 
     public Digest digest() {

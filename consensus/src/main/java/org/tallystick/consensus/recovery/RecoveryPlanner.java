@@ -16,6 +16,8 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -56,6 +58,14 @@ public final class RecoveryPlanner {
             this.member = member;
             this.claim = claim;
             this.lockKeysThrough = lockKeysThrough;
+        }
+
+        /** The highest that any batch names which it offers. */
+        long governanceHeight() {
+            LockChain lock = claim.lock();
+            return Math.max(
+                    supplied == null ? 0 : supplied.header().governanceHeight(),
+                    lock == null ? 0 : lock.batches().getLast().header().governanceHeight());
         }
     }
 
@@ -109,9 +119,15 @@ public final class RecoveryPlanner {
         return floor == null ? 0 : floor.header().height();
     }
 
+    /** Only heads of one recovery's views are sure to lie on one chain. An older one may be of a branch that was given up. */
     private @Nullable CertifiedHeader floorOf(List<Holding> all) {
-        return all.stream()
+        List<CertifiedHeader> heads = all.stream()
                 .flatMap(holding -> Stream.ofNullable(holding.claim.head()))
+                .toList();
+        long latest =
+                heads.stream().mapToLong(RecoveryPlanner::recoveryOf).max().orElse(0);
+        return heads.stream()
+                .filter(head -> recoveryOf(head) == latest)
                 .sorted(Comparator.comparingLong((CertifiedHeader head) ->
                                 head.certificate().leaf().view())
                         .thenComparingLong(head -> head.header().height())
@@ -119,6 +135,10 @@ public final class RecoveryPlanner {
                 .skip(roster.group(group).maxFaulty())
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static long recoveryOf(CertifiedHeader head) {
+        return Succession.recoveryOf(head.certificate().leaf().view());
     }
 
     /** Takes the member's next supplied batches. They count if they continue the floor, or those that it supplied before. */
@@ -155,9 +175,14 @@ public final class RecoveryPlanner {
         var unsupplied = new TreeSet<Integer>();
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
+        long governanceHeight = group == GroupTree.ROOT ? 0 : Long.MAX_VALUE;
         for (int partition : partitions) {
             List<Holding> all = holdings.getOrDefault(partition, List.of());
-            Leaf base = baseOf(partition, all);
+            boolean isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
+            Leaf base = baseOf(partition, all, isGovernance ? Long.MAX_VALUE : governanceHeight);
+            if (isGovernance) {
+                governanceHeight = base.height();
+            }
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
                 Leaf claimed = highestIn(holding, all, base);
@@ -188,8 +213,13 @@ public final class RecoveryPlanner {
         return new Outcome(plan, kept, losses, unsupplied);
     }
 
-    /** The highest lock or certificate whose batches an honest node holds or will be given. */
-    private Leaf baseOf(int partition, List<Holding> all) {
+    /**
+     * The highest lock or certificate whose batches an honest node holds or will be given.
+     *
+     * @param governanceHeight what is kept of the governance log. A batch that was judged under more may be of a topic whose
+     *     creation is lost, and would be read as part of the next topic to get that partition ID
+     */
+    private Leaf baseOf(int partition, List<Holding> all, long governanceHeight) {
         CertifiedHeader floorProof = floorOf(all);
         Leaf floor = floorProof != null
                 ? floorProof.certificate().leaf()
@@ -200,6 +230,9 @@ public final class RecoveryPlanner {
                         ChainHead.genesis(roster.exchange(), partition).hash());
         Leaf base = floor;
         for (Holding holding : all) {
+            if (holding.governanceHeight() > governanceHeight) {
+                continue;
+            }
             Leaf reached = holding.supplied == null
                     ? floor
                     : holding.supplied.certificate().leaf();

@@ -1,0 +1,177 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+
+/** A recovery has given up certified batches, and members 5 and 6 still hold them. Their certificates are as valid as ever. */
+class LostBranchTest {
+    private static final int GOVERNANCE = Catalog.GOVERNANCE_PARTITION;
+    private static final long SECOND = 1_000_000;
+
+    private final MemoryGroup group = new MemoryGroup(7);
+    private final List<MemoryGroup.Host> five = group.hosts.subList(0, 5);
+
+    /** The three and the liars would be a quorum that replaces what was acknowledged between the two recoveries. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void theEmptyNodesOfALaterRecoveryNeverTakeItForTheirBase(int furtherLostBatches) throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(furtherLostBatches);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        RecoveryPlanner planner = plannerWith(2, List.of(kept, kept, kept));
+        RecoveryBases bases = planner.plan().bases();
+
+        five.forEach(host -> host.isUp = false);
+        IntStream.range(0, 3).forEach(member -> restartEmpty(member, bases));
+        group.hosts.subList(5, 7).forEach(host -> host.isUp = true);
+        group.hosts.get(5).deliver(0, lockOf(lost));
+        group.runFor(SECOND);
+
+        assertThat(five.subList(0, 3)).allSatisfy(host -> {
+            assertThat(host.height(GOVERNANCE)).isLessThan(bases.of(GOVERNANCE).height());
+            assertThat(host.replica.status().abstaining()).isPositive();
+        });
+    }
+
+    @Test
+    void liarsCannotMakeItTheFloorOfALaterRecovery() throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(2);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        RecoveryPlanner planner = plannerWith(2, List.of(kept, kept, List.of(), List.of(), List.of(), lost, lost));
+        for (CertifiedRange range : kept) {
+            if (range.last().height() > planner.floorHeight(GOVERNANCE)) {
+                planner.addSupplied(0, new SuppliedRange(null, range));
+            }
+        }
+
+        RecoveryPlanner.Outcome outcome = planner.plan();
+
+        assertThat(outcome.unsupplied()).isEmpty();
+        assertThat(outcome.bases().bases())
+                .containsExactly(
+                        RecoveryBases.Base.of(kept.getLast().certificate().leaf()));
+    }
+
+    /** With two liars and one rebuilt node that they have fed, two such nodes would be a quorum for a second history. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeThatHoldsItSaysNothingInTheNewViews(boolean hearsOfTheRecovery) {
+        loseAndGoOn(2);
+        MemoryGroup.Host holder = group.hosts.get(5);
+        var said = new ArrayList<Statement>();
+        holder.sends = message -> {
+            if (message instanceof Envelope envelope) {
+                envelope.statements().stream()
+                        .filter(statement -> statement instanceof Statement.Report report
+                                && report.partition() == GOVERNANCE
+                                && report.view() >= 1L << 40)
+                        .forEach(said::add);
+            }
+            return true;
+        };
+        five.forEach(host -> host.reaches = (to, message) -> to != 5
+                || hearsOfTheRecovery
+                || !(message instanceof Heartbeat heartbeat && heartbeat.survey() != null));
+        holder.isUp = true;
+        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
+        group.runFor(SECOND);
+        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
+
+        group.hosts.getFirst().isUp = false;
+        for (int home = 1; home <= 5; home++) {
+            group.submit(home, 0, 1, List.of(GOVERNANCE), new CreateTopic("needs-a-leader", 1).encode());
+        }
+        group.runFor(30 * SECOND);
+
+        assertThat(said).isEmpty();
+    }
+
+    /** The topic's ID will be given out again, and its messages would be read as those of another topic. */
+    @Test
+    void liarsCannotKeepATopicsBatchesWhileTheyWithholdItsCreation() throws Exception {
+        group.createPartitions(1);
+        group.submit(0, 0, 0, List.of(1), new byte[1]);
+        group.runUntil(() -> group.hosts.get(6).height(1) == 1);
+        List<CertifiedRange> orphan = logOf(6, 1);
+        List<CertifiedRange> none = List.of();
+        RecoveryPlanner planner = plannerWith(1, List.of(none, none, none, none, none, orphan));
+        planner.addSupplied(5, new SuppliedRange(null, orphan.getFirst()));
+
+        RecoveryPlanner.Outcome outcome = planner.plan();
+
+        assertThat(outcome.bases().bases()).isEmpty();
+        assertThat(outcome.unsupplied()).containsExactly(5);
+        assertThat(outcome.losses()).containsExactly(new RecoveryPlan.Loss(1, 0, 1));
+    }
+
+    /** Returns the lost governance log. The five go on to certify two other batches, and the two holders are switched off. */
+    private List<CertifiedRange> loseAndGoOn(int furtherLostBatches) {
+        group.createPartitions(1);
+        IntStream.range(0, furtherLostBatches).forEach(_ -> group.govern(out -> out.u8(0)));
+        List<CertifiedRange> lost = logOf(5, GOVERNANCE);
+        group.runFor(SECOND);
+        group.hosts.forEach(host -> host.isUp = false);
+        IntStream.range(0, 5).forEach(member -> restartEmpty(member, new RecoveryBases(1, List.of())));
+        group.runFor(SECOND);
+        group.submit(0, 0, 0, List.of(GOVERNANCE), new CreateTopic("another", 1).encode());
+        group.runUntil(() -> five.stream().allMatch(host -> host.height(GOVERNANCE) == 2));
+        return lost;
+    }
+
+    private void restartEmpty(int member, RecoveryBases bases) {
+        long counter = Statement.Progress.counterAt(0, group.wallMillis() + 1);
+        var status = new JournalRecord.RecoveryStatus(bases.number(), counter, bases);
+        group.restartFrom(member, new RecoveredState(counter, false, List.of(), List.of(), List.of(), status));
+    }
+
+    /** Member i reports the head of log i. */
+    private RecoveryPlanner plannerWith(int number, List<List<CertifiedRange>> logs) throws InvalidProofException {
+        var planner = new RecoveryPlanner(group.roster, 0, number);
+        for (int member = 0; member < logs.size(); member++) {
+            List<NodeReport.Claim> claims = logs.get(member).reversed().stream()
+                    .limit(1)
+                    .map(last -> new NodeReport.Claim(
+                            last.partition(),
+                            CertifiedHeader.of(last, last.batches().size() - 1),
+                            null))
+                    .toList();
+            planner.addReport(
+                    member,
+                    new NodeReport(0, member, number, 1, claims)
+                            .signedBy(group.signingKeyOf(member), group.roster.exchange()));
+        }
+        return planner;
+    }
+
+    private List<CertifiedRange> logOf(int member, int partition) {
+        return List.copyOf(Objects.requireNonNull(group.hosts.get(member).log.get(partition)));
+    }
+
+    private static LockChain lockOf(List<CertifiedRange> log) {
+        return new LockChain(
+                log.getLast().certificate(),
+                log.stream().flatMap(range -> range.batches().stream()).toList());
+    }
+}
