@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
@@ -17,18 +18,17 @@ import org.tallystick.ledger.roster.Roster;
  */
 final class Permissions {
     private final Revocations revocations;
+    private final Supplier<Roster> latestRoster;
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new ConcurrentSkipListMap<>();
-    private volatile Roster roster;
     private volatile boolean isAllOpen = true;
 
-    Permissions(Catalog catalog) {
+    Permissions(Catalog catalog, Supplier<Roster> latestRoster) {
         revocations = catalog.revocations();
-        roster = catalog.roster();
+        this.latestRoster = latestRoster;
     }
 
     /** Call after each batch that the catalog has taken. */
     void follow(Catalog catalog, List<Topic> created) {
-        roster = catalog.roster();
         for (Topic topic : created) {
             byFirstPartition.put(
                     topic.firstPartition(),
@@ -40,15 +40,22 @@ final class Permissions {
         }
     }
 
+    /**
+     * The member of an app that connects now. Its credential was checked under the latest roster, which a connection can bring
+     * long before the governance log does. Under the log's own roster a successor would have its predecessor's rights.
+     */
+    String memberOf(AppId app) {
+        return latestRoster.get().memberName(app.member());
+    }
+
     /** A governance height, or {@link Revocations#NEVER}. */
-    long revokedAt(AppId app) {
-        return revocations.heightOf(roster.memberName(app.member()), app);
+    long revokedAt(String member, AppId app) {
+        return revocations.heightOf(member, app);
     }
 
     /** For a hosted partition and an app that is not revoked. */
-    boolean mayRead(AppId app, int partition) {
+    boolean mayRead(String member, AppId app, int partition) {
         Map.Entry<Integer, TopicHistory> topic = isAllOpen ? null : byFirstPartition.floorEntry(partition);
-        return topic == null
-                || topic.getValue().latest().access().readers().includes(roster.memberName(app.member()), app.name());
+        return topic == null || topic.getValue().latest().access().readers().includes(member, app.name());
     }
 }

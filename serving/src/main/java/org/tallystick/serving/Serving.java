@@ -68,7 +68,7 @@ public final class Serving {
         this.host = host;
         waits = new Waits(seat, host);
         catalog = new Catalog(seat.roster());
-        permissions = new Permissions(catalog);
+        permissions = new Permissions(catalog, inspector::roster);
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
@@ -102,7 +102,7 @@ public final class Serving {
 
     /** Any thread may call this. */
     public boolean isRevoked(AppId app) {
-        return permissions.revokedAt(app) != Revocations.NEVER;
+        return permissions.revokedAt(permissions.memberOf(app), app) != Revocations.NEVER;
     }
 
     /** See {@link Effects#certified}. The list must not change afterwards. */

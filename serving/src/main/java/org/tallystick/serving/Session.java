@@ -29,6 +29,7 @@ public final class Session {
     private final List<Reply> gathered = new ArrayList<>();
     private int gatheredBytes;
     private final Queries queries;
+    private final String member;
     private long revokedAtHeight;
     private final ClientLink link;
     private boolean isOverrun;
@@ -38,7 +39,8 @@ public final class Session {
     Session(Shard shard, AppId app, ClientLink link) {
         this.shard = shard;
         this.app = app;
-        this.revokedAtHeight = shard.permissions.revokedAt(app);
+        this.member = shard.permissions.memberOf(app);
+        this.revokedAtHeight = shard.permissions.revokedAt(member, app);
         this.link = link;
         this.reads = new SessionReads(this);
         this.publishing = new Publishing(this, app);
@@ -165,7 +167,8 @@ public final class Session {
     }
 
     boolean mayRead(int partition) {
-        return partition == Catalog.GOVERNANCE_PARTITION || (!isRevoked() && shard.permissions.mayRead(app, partition));
+        return partition == Catalog.GOVERNANCE_PARTITION
+                || (!isRevoked() && shard.permissions.mayRead(member, app, partition));
     }
 
     /** A revoked app gets the log as far as its revocation, so that it has proof. */
@@ -179,7 +182,7 @@ public final class Session {
 
     void onRightsRevised() {
         boolean wasRevoked = isRevoked();
-        revokedAtHeight = shard.permissions.revokedAt(app);
+        revokedAtHeight = shard.permissions.revokedAt(member, app);
         subscriptions.endForbidden();
         if (isRevoked() && !wasRevoked) {
             link.onRevoked();

@@ -53,12 +53,14 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -99,6 +101,7 @@ final class FakeNode implements ServingHost, ShardThread {
     private final Seat seat;
     private final AgreementSecret agreement;
     private final Inspector inspector;
+    private Roster latest;
     private final Map<Integer, ChainHead> heads = new TreeMap<>();
     private final List<Batch> everything = new ArrayList<>();
     private final List<Batch> governance = new ArrayList<>();
@@ -116,7 +119,8 @@ final class FakeNode implements ServingHost, ShardThread {
         }
         seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
         agreement = AgreementSecret.generate(random);
-        inspector = new Inspector(seat, agreement, new SignatureCache(16), () -> 0);
+        latest = seat.roster();
+        inspector = new Inspector(seat, () -> latest, agreement, new SignatureCache(16), () -> 0);
         customs = issue(seat.roster(), authorities, 0, "customs", random);
         bank = issue(seat.roster(), authorities, 0, "bank", random);
         guest = issue(seat.roster(), authorities, 1, "guest", random);
@@ -124,6 +128,13 @@ final class FakeNode implements ServingHost, ShardThread {
         serving.standingChanged(Standing.CURRENT);
         createTopic("cargo", 8);
         syncAndRun();
+    }
+
+    /** A connection brings the change of the roster, which the governance log does not hold yet. */
+    void hearOfSuccessor(int member, String name) {
+        authorities.set(member, SigningKey.generate(random));
+        var holder = new Member(name, authorities.get(member).verifyingKey());
+        latest = latest.with(new Amendment(new SeatChange(1, member, holder, false, List.of()), 100, null));
     }
 
     App newApp(int member, String name) {

@@ -47,6 +47,16 @@ class PermissionsTest {
     }
 
     @Test
+    void aSuccessorInheritsNoRightToReadWhileTheGovernanceLogLags() {
+        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-1")));
+        node.syncAndRun();
+
+        node.hearOfSuccessor(1, "newcomer");
+
+        assertAllIsRefused(node.connect(node.newApp(1, "guest")).withCredit());
+    }
+
+    @Test
     void aLiveSubscriptionEndsWithTheRightAndOthersGoOn() {
         FakeClient bank = node.connect(node.bank).withCredit();
         guest.subscribe(SECRETS, 2);
