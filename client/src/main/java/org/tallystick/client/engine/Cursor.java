@@ -240,6 +240,11 @@ final class Cursor {
         if (trim.height() <= height) {
             return Optional.empty();
         }
+        long recovery = proof.batch().recovery();
+        check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
+        if (head != null && recovery > lastRecovery && contradicts(trim, head)) {
+            throw diverged(Position.after(name, head));
+        }
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw diverged(position);
         }

@@ -56,7 +56,7 @@ final class ProvenCheckpoint implements Survey.Inquiry {
         }
         InvalidProofException.check(proof.partition() == partition, "the checkpoint is of another partition");
         context.verifier.verify(proof);
-        if (newest == null || heightOf(proof) > heightOf(newest)) {
+        if (newest == null || proof.batch().isLaterThan(newest.batch().recovery(), heightOf(newest))) {
             newest = proof;
         }
         InclusionProof path = reply.path();

@@ -10,6 +10,7 @@ import org.tallystick.ledger.wire.ToNode;
 final class ProvenHead implements Survey.Inquiry {
     private final Context context;
     private ChainHead head;
+    private long recovery;
 
     ProvenHead(Context context, int partition) {
         this(context, ChainHead.genesis(context.roster.exchange(), partition));
@@ -36,11 +37,12 @@ final class ProvenHead implements Survey.Inquiry {
             return false;
         }
         CertifiedHeader proof = reply.proof();
-        if (proof != null && proof.header().height() > head.height()) {
+        if (proof != null && proof.isLaterThan(recovery, head.height())) {
             InvalidProofException.check(
                     proof.header().partition() == head.partition(), "the proof is for another partition");
             context.verifier.verify(proof);
             head = ChainHead.at(proof.header());
+            recovery = proof.recovery();
         }
         return true;
     }

@@ -49,6 +49,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.ToClient;
 
 /** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
@@ -64,6 +65,8 @@ final class CertifiedLog {
     private final Map<Integer, List<CertifiedRange>> ranges = new TreeMap<>();
 
     private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
+
+    private long view;
 
     CertifiedLog() {
         var members = new ArrayList<Member>();
@@ -87,6 +90,13 @@ final class CertifiedLog {
 
     WaitReport reportOf(int member, long timeMillis, int waitMillis) {
         return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
+    }
+
+    /** A recovery keeps so many of the partition's batches. */
+    void recover(int partition, int keptHeight) {
+        view = Succession.firstViewOf((int) Succession.recoveryOf(view) + 1, MEMBERS);
+        of(partition).subList(keptHeight, of(partition).size()).clear();
+        checkpoints.remove(partition);
     }
 
     /** One range for each batch. */
@@ -230,7 +240,7 @@ final class CertifiedLog {
     }
 
     private CertifiedRange certify(Batch batch, int signers) {
-        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+        var bundle = new Bundle(List.of(Leaf.of(view, batch)));
         var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
         var votes = new ArrayList<SignedVote>();
         for (int signer = 0; signer < signers; signer++) {
@@ -239,6 +249,6 @@ final class CertifiedLog {
             votes.add(new SignedVote(LeafSet.ALL, new Endorsement(signer, envelope.path(0), signature)));
         }
         return new CertifiedRange(
-                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(0, batch), bundle.pathOf(0), votes));
+                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(view, batch), bundle.pathOf(0), votes));
     }
 }

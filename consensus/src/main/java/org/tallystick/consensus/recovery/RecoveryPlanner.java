@@ -124,10 +124,9 @@ public final class RecoveryPlanner {
         List<CertifiedHeader> heads = all.stream()
                 .flatMap(holding -> Stream.ofNullable(holding.claim.head()))
                 .toList();
-        long latest =
-                heads.stream().mapToLong(RecoveryPlanner::recoveryOf).max().orElse(0);
+        long latest = heads.stream().mapToLong(CertifiedHeader::recovery).max().orElse(0);
         return heads.stream()
-                .filter(head -> recoveryOf(head) == latest)
+                .filter(head -> head.recovery() == latest)
                 .sorted(Comparator.comparingLong((CertifiedHeader head) ->
                                 head.certificate().leaf().view())
                         .thenComparingLong(head -> head.header().height())
@@ -135,10 +134,6 @@ public final class RecoveryPlanner {
                 .skip(roster.group(group).maxFaulty())
                 .findFirst()
                 .orElse(null);
-    }
-
-    private static long recoveryOf(CertifiedHeader head) {
-        return Succession.recoveryOf(head.certificate().leaf().view());
     }
 
     /** Takes the member's next supplied batches. They count if they continue the floor, or those that it supplied before. */
