@@ -101,7 +101,7 @@ export function checkEntry(roster: Roster, group: number, proof: QuorumProof, en
 export function signersOf(roster: Roster, group: number, proof: QuorumProof): string[] {
   return proof.entries.map((entry) => {
     const [tenure] = checkEntry(roster, group, proof, entry, roster.tenures(group, entry.signer));
-    return roster.holder(entry.signer, tenure!.last).name;
+    return tenure!.owner;
   });
 }
 

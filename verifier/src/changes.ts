@@ -154,7 +154,7 @@ export function applySetting(known: Roster, { changes, charter }: Setting, group
   for (let epoch = 0; epoch <= roster.epoch; epoch++) {
     const signed = (signature: Bytes, member: number) =>
       verifyEd25519(roster.holder(member, epoch).authorityKey, message, signature);
-    if (charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes);
+    if (charter.signatures.every(signed)) return roster.withCharter(group, charter.nodes, epoch);
   }
   must(false, "the charter is not signed by all the members");
 }

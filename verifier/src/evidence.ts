@@ -64,7 +64,7 @@ export function checkEvidence(afterFirstLine: Bytes, known: Roster): EvidenceVer
   const culprits = signers.map((member, i) => {
     const signedFirst = checkEntry(roster, group, first, first.entries[i]!, roster.tenures(group, member));
     const tenure = checkEntry(roster, group, second, second.entries[i]!, signedFirst)[0]!;
-    return { member, name: roster.holder(member, tenure.last).name, retired: tenure.isRetired };
+    return { member, name: tenure.owner, retired: tenure.isRetired };
   });
   return {
     valid: true,

@@ -25,6 +25,8 @@ export interface Change {
 /** The epochs in which a key was a node's. */
 export interface Tenure {
   key: Bytes;
+  /** The name of the member that brought the key. */
+  owner: string;
   first: number;
   last: number;
   isRetired: boolean;
@@ -39,7 +41,7 @@ export class Roster {
     readonly foundingGroups: Keys[][],
     /** Entry i begins epoch i + 1. */
     readonly changes: Change[] = [],
-    private readonly chartered?: { group: number; nodes: Keys[] },
+    private readonly chartered?: { group: number; nodes: Keys[]; signedIn: number },
   ) {}
 
   get fingerprint(): string {
@@ -67,8 +69,9 @@ export class Roster {
     return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, [...this.changes, change]);
   }
 
-  withCharter(group: number, nodes: Keys[]): Roster {
-    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, { group, nodes });
+  withCharter(group: number, nodes: Keys[], signedIn: number): Roster {
+    const chartered = { group, nodes, signedIn };
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, chartered);
   }
 
   holder(member: number, epoch = this.epoch): Member {
@@ -104,12 +107,13 @@ export class Roster {
     const nodes = group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group];
     const node = nodes?.[member];
     must(node !== undefined, `the roster has no node of member ${member} in group ${group}`);
-    const tenures: Tenure[] = [{ key: node.signing, first: 0, last: this.epoch, isRetired: false }];
+    const owner = this.holder(member, group === this.chartered?.group ? this.chartered.signedIn : 0).name;
+    const tenures: Tenure[] = [{ key: node.signing, owner, first: 0, last: this.epoch, isRetired: false }];
     this.changes.forEach((change, epochBefore) => {
       const key = change.member === member ? change.nodes.get(group)?.signing : undefined;
       if (key && !same(key, tenures[0]!.key)) {
         Object.assign(tenures[0]!, { last: epochBefore, isRetired: true });
-        tenures.unshift({ key, first: epochBefore + 1, last: this.epoch, isRetired: false });
+        tenures.unshift({ key, owner: change.holder.name, first: epochBefore + 1, last: this.epoch, isRetired: false });
       }
     });
     return tenures;

@@ -112,6 +112,21 @@ final class EvidenceVectors extends Vector.Maker {
         grown.addGroup();
         valid("added-group", file(grown, attested(grown, rival), attested(grown, first)), "'group':1");
         invalid("two-groups", file(grown, attested(mint, rival), attested(grown, first)), "signature is wrong");
+        QuorumProof one = attested(grown, rival);
+        QuorumProof other = attested(grown, first);
+        // The change names no node of the added group, so the leaver's stays.
+        grown.group = 0;
+        grown.changeSeat(3, "ferry-line");
+        grown.group = 1;
+        valid("node-that-a-leaver-kept", file(grown, one, other), "'name':'shipping-line','retired':false");
+        Mint joined = Mint.ofSeven();
+        joined.changeSeat(3, "ferry-line");
+        joined.addGroup();
+        valid(
+                "group-added-with-a-new-member",
+                file(joined, attested(joined, rival), attested(joined, first)),
+                "'name':'ferry-line','retired':false");
+
         Mint later = Mint.ofSeven();
         later.changeSeat(3, "ferry-line");
         valid(

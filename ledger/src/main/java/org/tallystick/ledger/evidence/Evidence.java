@@ -101,7 +101,7 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
         // A node with a new key may have a new disk, or a new owner, and knows nothing of what the old one signed.
         check(key.equals(verifier.verifyVote(group, second, index)), "the two votes are under different keys");
         int member = first.votes().get(index).signer();
-        return new Case.Culprit(member, verifier.roster().ownerOf(key, member), key.from(), !key.isCurrent());
+        return new Case.Culprit(member, verifier.ownerOf(group, key, member), key.from(), !key.isCurrent());
     }
 
     /** How the leaves and phases conflict, whoever signed them. Null if they do not. */

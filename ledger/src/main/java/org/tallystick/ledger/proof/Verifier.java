@@ -100,11 +100,19 @@ public final class Verifier {
         return signatures.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
     }
 
+    /** The member that brought this node key. A successor answers for none that its predecessor has kept. */
+    public String ownerOf(int group, Tenure key, int member) {
+        Charter added = charter != null && charter.number() == group ? charter : roster.charterOf(group);
+        return key.from() == 0 && roster.epoch() > 0 && added != null
+                ? added.signersIn(roster).orElseThrow().get(member).name()
+                : roster.lineage().holderIn(key.from(), member).name();
+    }
+
     /** The names of the members whose keys made the proof's votes, in the order of the votes. */
     public List<String> signersOf(int group, QuorumProof proof) throws InvalidProofException {
         var names = new ArrayList<String>();
         for (int i = 0; i < proof.votes().size(); i++) {
-            names.add(roster.ownerOf(verifyVote(group, proof, i), proof.votes().signer(i)));
+            names.add(ownerOf(group, verifyVote(group, proof, i), proof.votes().signer(i)));
         }
         return names;
     }

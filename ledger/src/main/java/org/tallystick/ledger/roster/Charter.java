@@ -1,6 +1,7 @@
 package org.tallystick.ledger.roster;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -35,10 +36,16 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** By those of any one epoch. Only the governance log shows in which one the group was added. */
     public boolean wasSignedByAllOf(Roster roster) {
+        return signersIn(roster).isPresent();
+    }
+
+    /** The members of the epoch in which it was signed, whose nodes it lists. */
+    public Optional<List<Member>> signersIn(Roster roster) {
         return IntStream.rangeClosed(0, roster.epoch())
                 .mapToObj(roster.lineage()::membersIn)
                 .distinct()
-                .anyMatch(members -> isSignedBy(members, roster.exchange()));
+                .filter(members -> isSignedBy(members, roster.exchange()))
+                .findFirst();
     }
 
     private boolean isSignedBy(List<Member> members, Digest exchange) {

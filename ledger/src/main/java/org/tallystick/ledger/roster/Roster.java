@@ -215,11 +215,6 @@ public final class Roster {
         return lineage.holderIn(lineage.epochAt(governanceHeight), member).name();
     }
 
-    /** Whose node had this key. A new member brings its own, so that is the holder in the last epoch of the key's tenure. */
-    public String ownerOf(Tenure key, int member) {
-        return lineage.holderIn(Math.min(key.through(), epoch()), member).name();
-    }
-
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Roster that
