@@ -12,6 +12,8 @@ import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** Starts a view that has been entered: its leader finds the base to build on, and each follower fetches that base. */
@@ -78,11 +80,29 @@ final class ViewStarts {
      * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
      */
     void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
-        boolean isWanted = !partition.isStarted()
-                || chain.proof().leaf().outranks(partition.lock().leaf());
-        if (isWanted && context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
-            settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
+        // Certified batches count against no member, so only the state of the disk bounds them, as in catching up.
+        if (chain.proof().phase() == Phase.ATTEST
+                && (context.isDiskBehind() || !context.diskSpace.mayStore(chain.batches()))) {
+            return;
         }
+        Leaf own = partition.lock().leaf();
+        if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
+            if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
+                settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
+            }
+        } else if (own.outranks(chain.proof().leaf())) {
+            // No view will inherit the sender's lock, and it must hold those batches until it has a higher one.
+            onLockQuery(member, partition, partition.certifiedHeight());
+        }
+    }
+
+    /** Any other lock that is not higher would be written to the disk and let go again, as often as a liar liked. */
+    private static boolean bringsBase(Partition partition, LockChain chain) {
+        NewView start = partition.ballots().start;
+        return start != null
+                && partition.awaitsBase()
+                && chain.batches().stream()
+                        .anyMatch(batch -> batch.hash().equals(start.base().batchHash()));
     }
 
     void advance(Partition partition) {

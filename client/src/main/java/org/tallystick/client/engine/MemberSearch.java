@@ -22,6 +22,12 @@ final class MemberSearch {
     /** After an outage all clients connect and resend at once. One that gave up on a busy member would add to that. */
     private static final int PATIENCE_FACTOR_AFTER_OUTAGE = 4;
 
+    /**
+     * To a client that is short of CPU every member seems slow, and handshakes would take the little that it has. So it
+     * allows this many of its own late turns for an answer to be read, before it leaves a member or tries another.
+     */
+    private static final int TIMES_OWN_LATENESS = 16;
+
     private static final long CALM_MICROS = 15 * Agenda.SECONDS;
 
     private final Context context;
@@ -49,13 +55,21 @@ final class MemberSearch {
     /** Takes the next step, if one is needed and due. */
     void proceed() {
         trying.removeIf(Link::isClosed);
-        if (!route.isUnsatisfied() || !route.isWaitedOn() || adoptSideLink()) {
+        if (!route.isUnsatisfied() || !route.isWaitedOn()) {
+            return;
+        }
+        long ownDelayMicros = TIMES_OWN_LATENESS * context.agenda.lateMicros();
+        if (route.isSuspectedForLessThan(ownDelayMicros)) {
+            nextTry.setIn(context.agenda.lateMicros());
+            return;
+        }
+        if (adoptSideLink()) {
             return;
         }
         if (context.now() - triedAtMicros > CALM_MICROS) {
             tries = 0;
         }
-        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros());
+        long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros() + ownDelayMicros);
         if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
             nextTry.setIn(triedAtMicros + waitMicros - context.now());
             return;
