@@ -28,5 +28,5 @@ and a power cut under load leaves thousands, so the queries stayed and got a sto
 **What a review found.** The first version compared only ranks, which is right on one chain. But a lost branch ranks below all that follows the recovery. In a second recovery, empty nodes took it for their
 base and voted, and liars could make it the floor, above which an honest holder had nothing to supply. A node that held it also voted in the new views. `LostBranchTest` shows each.
 
-**What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it. Other groups' copies of the governance log
+**What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it, though `tally status` asks them to. Other groups' copies of the governance log
 are not used in a recovery of group 0. A replica keeps only the last recovery's bases.

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.client.TallyClient;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
@@ -45,8 +44,10 @@ final class RecoverCommand {
                     int number)
             throws IOException {
         NodeRecovery node = nodeOf(config, folder);
-        Digest hash = node.report(number);
-        System.out.println("Wrote " + node.reportFile() + ", report " + hash + ". Send it to every member.\n"
+        NodeRecovery.Reported reported = node.report(number);
+        System.out.println("Wrote " + node.reportFile() + ", report " + reported.hash() + ". Send it to every member.\n"
+                + "Partitions with batches: " + reported.partitions() + ". The roster's epoch: " + reported.epoch()
+                + ". If either is wrong, mend the configuration or the roster, and report again.\n"
                 + "This node will not vote until recovery " + number
                 + ", or a later one, is enacted on it. Meanwhile you can start it to serve readers.");
     }

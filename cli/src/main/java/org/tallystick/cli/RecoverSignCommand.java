@@ -142,8 +142,9 @@ final class RecoverSignCommand implements Callable<Integer> {
             String names = Text.memberNames(roster, unnamed);
             throw new CommandException(
                     "Nothing was signed, because the plan may lose acknowledged messages that these hold: " + names
-                            + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. Only if"
-                            + " that cannot be had, add --without " + names.replace(" ", "") + ".");
+                            + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"
+                            + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/recovery.md. Only if"
+                            + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
     }
 

@@ -10,6 +10,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
@@ -98,6 +99,13 @@ final class Partitions {
     /** Is shown the slices of a partition's next batch in turn, and passes those that fit their shares of the governance log. */
     Predicate<Slice> governanceSharesFor(Partition partition, long timeMillis) {
         return partition.id == Catalog.GOVERNANCE_PARTITION ? catalog.shares().trial(timeMillis)::admit : _ -> true;
+    }
+
+    /** True if the governance log lists this group's recovery of that number. */
+    boolean hasLoggedRecovery(int number) {
+        return catalog.recoveries().all().stream()
+                .map(ApprovedRecovery::plan)
+                .anyMatch(plan -> plan.group() == context.seat.groupId() && plan.number() == number);
     }
 
     SharesInUse sharesInUse(int member) {

@@ -382,6 +382,17 @@ public final class Replica {
         }
     }
 
+    /** The number of the recovery that it has reported for and not enacted, or 0. */
+    public int awaitedRecovery() {
+        return context.recovery.isHalted() ? context.recovery.reportedFor() : 0;
+    }
+
+    /** The number of its last recovery if the governance log does not list that, or 0. */
+    public int unloggedRecovery() {
+        int number = context.recovery.enacted().number();
+        return partitions.hasLoggedRecovery(number) ? 0 : number;
+    }
+
     public ReplicaStatus status() {
         int abstaining = 0;
         int changingView = 0;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
@@ -75,6 +77,7 @@ class RecoverCommandTest {
                         .succeeded()
                         .lines())
                 .containsExactly("first");
+        tally("status").failedSaying("wait for `tally recover enact`: 1");
         exchange.killAll();
 
         ALL.subList(0, 4).forEach(member -> sign(member, "").succeeded());
@@ -86,12 +89,41 @@ class RecoverCommandTest {
         assertThat(read(" --only-member " + nameOf(0))).containsSubsequence("first", "second", "third");
         awaitVoting(ALL);
         assertThat(tally("recover list").succeeded().out()).contains("no recovery");
+        assertThat(tally("status").succeeded().err()).contains("not in the governance log");
         record().succeeded();
         record().succeeded();
         assertThat(tally("recover list").succeeded().out())
                 .containsOnlyOnce("Recovery 1 of group 0")
                 .contains("Missing reports: none", "with a loss: 0");
         assertThat(tally("audit").succeeded().out()).startsWith("SOUND");
+        ALL.forEach(member -> exchange.await(
+                member, "aware of the record", status -> status.counters().getOrDefault("recovery.unlogged", 1L) == 0));
+    }
+
+    @Test
+    void aNodeWithNewKeysReportsUnderAnOldRosterAndThenUnderTheLatest() throws IOException {
+        rotateKeysOf(0);
+        publish("second").succeeded();
+        Files.copy(folder.resolve("exchange/roster.json"), folder.resolve("latest.json"));
+        tally("roster update latest.json").succeeded();
+        exchange.killAll();
+        THREE.forEach(member -> exchange.node(member).wipe());
+
+        assertThat(onNode("report --number 1", 0).succeeded().out()).contains("with batches: 0", "epoch: 0");
+        Files.copy(
+                folder.resolve("latest.json"),
+                folder.resolve("exchange/roster.json"),
+                StandardCopyOption.REPLACE_EXISTING);
+        report(1, ALL.subList(1, 7));
+        sign(1, "").failedSaying("not signed with the node key", "an old roster");
+        report(1, List.of(0));
+        ALL.forEach(member -> onNode("supply", member).succeeded());
+        FIVE.forEach(member -> sign(member, "").succeeded());
+        enactAndStart(FIVE);
+
+        awaitVoting(FIVE);
+        publish("third").succeeded();
+        assertThat(read("")).containsExactly("first", "second", "third");
     }
 
     @Test
@@ -191,6 +223,30 @@ class RecoverCommandTest {
         assertThat(audit.out())
                 .as("the five attested both branches, and are honest")
                 .doesNotContain("EVIDENCE");
+    }
+
+    private void rotateKeysOf(int member) throws IOException {
+        NodeEntry node = exchange.roster().group(0).node(member);
+        tally("keys node --out next.key --peer-address " + node.peerAddress() + " --client-address "
+                        + node.clientAddress())
+                .succeeded();
+        Path config = exchange.folder().configFile(member);
+        Files.writeString(
+                config,
+                Files.readString(config)
+                        .replaceFirst("\\{", "{ \"nextKeys\": \"" + folder.resolve("next.key") + "\","));
+        for (int signer : FIVE) {
+            tally((signer == 0 ? "propose node next.pub --member " + nameOf(member) : "proposal approve 1")
+                            + " --roster exchange/roster.json --authority "
+                            + exchange.folder().authorityFile(signer))
+                    .succeeded();
+        }
+        tally("roster enact 1").succeeded();
+        exchange.await(
+                member,
+                "back with its new keys",
+                _ -> exchange.node(member).log().contains("epoch 1"));
+        awaitVoting(ALL);
     }
 
     private void assertHalted() {

@@ -79,7 +79,11 @@ public final class StoppedReplica {
                             + (used + 1) + ".");
         }
         int keyEpoch = seat.roster().keyEpoch(seat.groupId(), seat.member());
-        long reportCounter = number == status.reportedFor()
+        // A report that was made under an outdated roster has a counter below all that the node's present key has
+        // signed.
+        boolean isRepeated =
+                number == status.reportedFor() && status.reportCounter() >= Statement.Progress.counterAt(keyEpoch, 0);
+        long reportCounter = isRepeated
                 ? status.reportCounter()
                 : Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis));
         List<NodeReport.Claim> claims = partitions.stream()

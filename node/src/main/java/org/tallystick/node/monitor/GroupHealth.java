@@ -56,10 +56,18 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                                 + " s for its certificate.");
     }
 
-    /** What to do, if the group is halted. */
+    /** What to do, if the group is halted or a recovery is unfinished. */
     public Optional<String> advice() {
         if (isCertifying()) {
-            return Optional.empty();
+            return nodesWith("recovery.unlogged") > group.maxFaulty()
+                    ? Optional.of(
+                            "The last recovery is not in the governance log yet. One member must run `tally recover record`.")
+                    : Optional.empty();
+        }
+        if (nodesWith("recovery.awaited") > 0) {
+            return Optional.of(
+                    "Members that say that they have reported for a recovery, and wait for `tally recover enact`: "
+                            + nodesWith("recovery.awaited") + ". See docs/recovery.md.");
         }
         long forgetful = answers.stream()
                 .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)
@@ -75,6 +83,12 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 voters().size() < able().size()
                         ? "The members' clocks disagree. `tally doctor --profile FILE` compares them."
                         : "No acknowledged message is lost. See to the other nodes.");
+    }
+
+    private long nodesWith(String counter) {
+        return answers.stream()
+                .filter(node -> node.counters().getOrDefault(counter, 0L) != 0)
+                .count();
     }
 
     public static boolean isDiskFull(NodeStatus node) {

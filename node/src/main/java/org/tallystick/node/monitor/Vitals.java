@@ -25,7 +25,8 @@ public final class Vitals {
     /** Far longer than any pause under load, since whoever polls the health may restart the node. */
     static final long STUCK_MICROS = 30_000_000;
 
-    private record Look(long atNanos, ReplicaStatus status, List<Conduct> conduct) {}
+    private record Look(
+            long atNanos, ReplicaStatus status, List<Conduct> conduct, int awaitedRecovery, int unloggedRecovery) {}
 
     private final int members;
     private final int quorum;
@@ -56,7 +57,9 @@ public final class Vitals {
                 Collections.nCopies(members, 0),
                 Collections.nCopies(members, false),
                 0);
-        last = new Look(System.nanoTime(), starting, Collections.nCopies(members, new Conduct(false, 0)));
+        last = new Look(System.nanoTime(), starting, Collections.nCopies(members, new Conduct(false, 0)), 0, 0);
+        statistics.gauge("recovery.awaited", () -> last.awaitedRecovery);
+        statistics.gauge("recovery.unlogged", () -> last.unloggedRecovery);
         statistics.gauge("clock.millis", System::currentTimeMillis);
         statistics.gauge("disk.flush-waiting-micros", flushWaitingMicros);
         for (int member = 0; member < members; member++) {
@@ -139,6 +142,7 @@ public final class Vitals {
         isAsking.set(false);
         List<Conduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
-        last = new Look(System.nanoTime(), replica.status(), conduct);
+        last = new Look(
+                System.nanoTime(), replica.status(), conduct, replica.awaitedRecovery(), replica.unloggedRecovery());
     }
 }

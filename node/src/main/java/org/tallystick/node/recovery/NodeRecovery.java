@@ -30,6 +30,9 @@ public final class NodeRecovery {
     /** @param isExcused false if the recovery does not hold this disk's report, so that it excuses no forgotten vote */
     public record Enacted(RecoveryPlan plan, boolean isExcused) {}
 
+    /** @param partitions how many hold any batch */
+    public record Reported(Digest hash, int partitions, int epoch) {}
+
     private final NodeConfig config;
     private final Seat seat;
     private final RecoveryFolder folder;
@@ -50,13 +53,16 @@ public final class NodeRecovery {
         return folder.file(seat.member(), RecoveryFolder.Kind.BATCHES);
     }
 
-    /** Halts the node and writes its report. Returns the report's hash. */
-    public Digest report(int number) throws IOException {
+    /** Halts the node and writes its report. */
+    public Reported report(int number) throws IOException {
         return onStoppedNode(replica -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
-            return signed.report().digest();
+            return new Reported(
+                    signed.report().digest(),
+                    signed.report().claims().size(),
+                    seat.roster().epoch());
         });
     }
 
