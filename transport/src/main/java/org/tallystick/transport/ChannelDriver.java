@@ -267,7 +267,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             connection.fail(new TransportException(
                     Reason.MALFORMED, "the other end does not speak this protocol's TLS", cause));
         } else if (cause instanceof IOException) {
-            connection.fail(new TransportException(Reason.UNREACHABLE, "the connection broke: " + cause, cause));
+            connection.fail(TransportException.broken(cause));
         } else {
             LOG.error("Closing the connection with {} after an unexpected error", connection.remoteAddress(), cause);
             connection.fail(

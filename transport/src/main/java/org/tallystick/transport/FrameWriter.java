@@ -200,8 +200,7 @@ final class FrameWriter {
     private void breakOn(Throwable cause) {
         abandon();
         // Later, so that a refusal that has just been read is the cause that counts.
-        var broke =
-                new TransportException(TransportException.Reason.UNREACHABLE, "the connection broke: " + cause, cause);
+        var broke = TransportException.broken(cause);
         connection.loop().execute(() -> connection.fail(broke));
     }
 

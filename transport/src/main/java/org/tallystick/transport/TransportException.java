@@ -40,4 +40,10 @@ public final class TransportException extends IOException {
     public Reason reason() {
         return reason;
     }
+
+    /** The cause's class is left out, because it makes an ordinary reset look like a crash. */
+    static TransportException broken(Throwable cause) {
+        String detail = cause.getMessage() == null ? "" : ": " + cause.getMessage();
+        return new TransportException(Reason.UNREACHABLE, "the connection broke" + detail, cause);
+    }
 }
