@@ -41,8 +41,8 @@ public final class TransportException extends IOException {
         return reason;
     }
 
-    /** The cause's class is left out, because it makes an ordinary reset look like a crash. */
-    static TransportException broken(Throwable cause) {
+    /** It gives the system's words for the cause, and not the name of a Java class. */
+    static TransportException brokenBy(Throwable cause) {
         String detail = cause.getMessage() == null ? "" : ": " + cause.getMessage();
         return new TransportException(Reason.UNREACHABLE, "the connection broke" + detail, cause);
     }
