@@ -47,7 +47,10 @@ final class Partitions {
         if (governance != null) {
             governance.placements = catalog.placements();
         }
-        if (governance != null && recovered.counter() == 0 && governance.leader() == context.self()) {
+        if (governance != null
+                && recovered.counter() == 0
+                && governance.isStarted()
+                && governance.leader() == context.self()) {
             // So that the next start is not taken for the first again.
             context.outbox.raiseCounter(1);
             governance.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
@@ -106,7 +109,8 @@ final class Partitions {
         for (Partition partition : create(batch, Map.of())) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
-            partition.mayPropose = !partition.hasForgotten && partition.leader() == context.self();
+            partition.mayPropose =
+                    !partition.hasForgotten && partition.isStarted() && partition.leader() == context.self();
             partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
         }
         rights.onLearned(batch.height());
