@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -122,6 +123,17 @@ class GatewayTest {
         assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(produce(topic, 30, 0, 0, "first")).isEqualTo("0");
         assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("1");
+    }
+
+    /** The Java client splits such a batch and sends it again, while the next is already on its way. */
+    @Test
+    void aBatchNeverOvertakesAFirstOneThatWasTooLarge() throws IOException {
+        String topic = rig.topic(1);
+        String[] tooMany = Stream.generate(() -> "").limit(100_001).toArray(String[]::new);
+        assertThat(produce(topic, 31, 0, 0, tooMany)).isEqualTo("MESSAGE_TOO_LARGE");
+
+        assertThat(produce(topic, 31, 0, tooMany.length, "second")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 31, 0, 0, "")).isEqualTo("0");
     }
 
     @Test

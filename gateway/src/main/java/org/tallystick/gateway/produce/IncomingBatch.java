@@ -25,7 +25,11 @@ import org.tallystick.client.model.Header;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 
-/** One partition's part of a produce request, unpacked. */
+/**
+ * One partition's part of a produce request, unpacked.
+ *
+ * @param contents empty if it {@link #isTooLarge}
+ */
 record IncomingBatch(long producerId, short epoch, int firstSequence, List<Content> contents, int bytes) {
     /** Bounds what a few compressed bytes can unpack to. */
     private static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
@@ -35,6 +39,15 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
 
     boolean isIdempotent() {
         return producerId != RecordBatch.NO_PRODUCER_ID;
+    }
+
+    /** Its producer may split it and send it again under the same numbers, so those still count. */
+    boolean isTooLarge() {
+        return contents.isEmpty();
+    }
+
+    static ApiException tooLarge() {
+        return new RecordTooLargeException("A batch may unpack to 100,000 records and 32 MiB.");
     }
 
     /** @throws ApiException with the error for the client */
@@ -47,8 +60,9 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
                         "A batch needs records, and an idempotent one a sequence number and an epoch.");
             }
             ByteBuffer body = bodyOf(batch, (MemoryRecords) Objects.requireNonNull(records));
+            long producerId = batch.hasProducerId() ? batch.producerId() : RecordBatch.NO_PRODUCER_ID;
             if (count > MAX_RECORDS || body.remaining() > MAX_UNPACKED_BYTES) {
-                throw new RecordTooLargeException("A batch may unpack to 100,000 records and 32 MiB.");
+                return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), List.of(), 0);
             }
             int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD;
             var contents = new ArrayList<Content>(count);
@@ -58,12 +72,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
             if (body.hasRemaining()) {
                 throw new InvalidRecordException("A batch has more records than it says.");
             }
-            return new IncomingBatch(
-                    batch.hasProducerId() ? batch.producerId() : RecordBatch.NO_PRODUCER_ID,
-                    batch.producerEpoch(),
-                    batch.baseSequence(),
-                    contents,
-                    bytes);
+            return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), contents, bytes);
         } catch (ApiException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

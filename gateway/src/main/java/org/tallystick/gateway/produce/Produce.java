@@ -103,11 +103,14 @@ public final class Produce {
     private CompletableFuture<List<Receipt>> publish(
             String topic, PartitionProduceData part, MemoryShare memory, InOrder order) {
         IncomingBatch batch = IncomingBatch.of(part.records());
-        boolean isTaken = memory.takeForBatch(batch.bytes());
+        boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
                 ? app.partition(topic, part.index(), Right.PUBLISH)
-                : CompletableFuture.failedFuture(new NotEnoughReplicasException(memory.describeLack()));
+                : CompletableFuture.failedFuture(
+                        batch.isTooLarge()
+                                ? IncomingBatch.tooLarge()
+                                : new NotEnoughReplicasException(memory.describeLack()));
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(
