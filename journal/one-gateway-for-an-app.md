@@ -20,6 +20,9 @@ A process that has bound the holder's own host and port knows that the holder is
 **Two ways round the fence, found by reading.** A register wrote the values that had piled up behind a fenced write under a new session, and so took itself back. They now
 fail with it. And a gateway that froze while opening a group's register took it over on waking. It now checks its claim again after that.
 
+**Two standbys kept each other out.** A question was at first the same value written again, so a newcomer took another's question for the holder's answer. With a dead
+holder and two supervisors, ten starts in a row were refused and nobody served. Now a question says that it is one, and a newcomer that finds one waits for its answer.
+
 ## Shares of the gateway
 
 4,096 silent sockets closed the port, because strangers and users had one limit, and it refused the newest. Strangers now push each other out, by the

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.Fault;
 import org.tallystick.client.Register;
@@ -116,6 +117,35 @@ class SecondGatewayTest {
             assertThat(sent.get(n).get().offset()).isEqualTo(n / 2);
         }
         assertThat(rig.log(topic)).hasSize(sent.size());
+    }
+
+    @Test
+    void ofTwoStandbysThatAreRestartedWheneverTheyAreRefusedOneTakesOver() throws Exception {
+        rig.startGateway(firstPort, app).awaitOutput("ready:").close();
+        int[] ports = {Rig.freePort(), Rig.freePort()};
+        TallyProcess[] standbys = {rig.startGateway(ports[0], app), rig.startGateway(ports[1], app)};
+        try {
+            int refusals = 0;
+            int turn = 0;
+            for (; !standbys[turn].hasSaid("bootstrap.servers"); turn = 1 - turn) {
+                if (standbys[turn].hasSaid("already serves")) {
+                    assertThat(++refusals).as("refusals while nobody serves").isLessThan(10);
+                    standbys[turn].close();
+                    standbys[turn] = rig.startGateway(ports[turn], app);
+                }
+                Thread.sleep(20);
+            }
+
+            standbys[1 - turn].awaitExit().failedSaying("already serves", ":" + ports[turn]);
+            try (var producer = rig.producer(at(ports))) {
+                assertThat(producer.send(new ProducerRecord<>(rig.topic(1), "served"))
+                                .get()
+                                .offset())
+                        .isZero();
+            }
+        } finally {
+            List.of(standbys).forEach(TallyProcess::close);
+        }
     }
 
     @Test

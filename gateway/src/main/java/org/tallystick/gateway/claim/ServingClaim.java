@@ -22,10 +22,13 @@ import org.tallystick.ledger.log.Limits;
 /**
  * Makes this gateway the only one that serves an app's groups and idempotent producers.
  *
- * <p>A register names the holder, and every write to it is a compare-and-set. A newcomer asks by writing the same value again.
+ * <p>A register names the holder, and every write to it is a compare-and-set. A newcomer asks by writing it again as a question.
  * The holder looks every second, and answers with a write of its own, which refuses the newcomer. If it does not answer within
  * {@link #ANSWER_WAIT}, the newcomer takes over. The holder serves only for {@link #VALIDITY} after it last saw no question,
  * which is shorter, so a gateway that wakes from a freeze looks before it serves.
+ *
+ * <p>A newcomer that finds a question waits for the answer to that one. So only an answer or a takeover ever follows a question,
+ * and two newcomers cannot take each other's questions for a dead holder's answers.
  *
  * <p>Its thread does all the work.
  */
@@ -47,9 +50,9 @@ public final class ServingClaim {
      * @param process drawn at random when the holder started
      * @param socket the holder's host and port. Whoever listens there now knows that the holder is dead, and need not ask
      */
-    private record Holder(long process, String socket, byte[] handover) {
+    private record Holder(long process, String socket, byte[] handover, boolean isQuestion) {
         /** Stands in for a value that has expired, because its holder had nothing to write for a month. */
-        static final Holder UNKNOWN = new Holder(0, "an unknown address", new byte[0]);
+        static final Holder UNKNOWN = new Holder(0, "an unknown address", new byte[0], false);
 
         static Holder of(Version version) {
             byte[] value = version.value();
@@ -59,8 +62,12 @@ public final class ServingClaim {
         static Holder decode(byte[] value) {
             return ByteReader.decode(value, in -> {
                 in.skip(Long.BYTES);
-                return new Holder(in.i64(), in.string(Limits.KIB), in.bytes(Limits.MIB));
+                return new Holder(in.i64(), in.string(Limits.KIB), in.bytes(Limits.MIB), in.bool());
             });
+        }
+
+        Holder asQuestion() {
+            return new Holder(process, socket, handover, true);
         }
 
         /** The random mark keeps another process's write of the same value from passing for this one. */
@@ -70,6 +77,7 @@ public final class ServingClaim {
                     .i64(process)
                     .string(socket)
                     .bytes(handover)
+                    .bool(isQuestion)
                     .toArray();
         }
     }
@@ -184,30 +192,41 @@ public final class ServingClaim {
                             if (triesLeft == 0) {
                                 throw refusedBy(holder);
                             }
-                            return found.writes() == 0 || holder.socket.equals(socket)
-                                    ? takeOver(found)
-                                    : register.replace(found, holder.encode())
-                                            .thenCompose(question -> awaitAnswer(question, System.nanoTime()));
+                            if (found.writes() == 0 || holder.socket.equals(socket)) {
+                                return takeOver(found);
+                            }
+                            return (holder.isQuestion
+                                            ? CompletableFuture.completedFuture(found)
+                                            : register.replace(
+                                                    found, holder.asQuestion().encode()))
+                                    .thenCompose(question -> awaitAnswer(question, System.nanoTime()));
                         },
                         thread)
-                .exceptionallyCompose(error -> {
-                    if (!Failures.is(Failure.SEQUENCE_CONFLICT, error) && !Failures.is(Failure.FENCED, error)) {
-                        return CompletableFuture.failedFuture(error);
-                    }
-                    register.close();
-                    return afterPause(() -> acquire(triesLeft - 1));
-                });
+                .exceptionallyCompose(error -> ifOvertaken(error, () -> afterPause(() -> acquire(triesLeft - 1))));
+    }
+
+    private CompletableFuture<Void> ifOvertaken(Throwable error, Supplier<CompletableFuture<Void>> step) {
+        if (!Failures.is(Failure.SEQUENCE_CONFLICT, error) && !Failures.is(Failure.FENCED, error)) {
+            return CompletableFuture.failedFuture(error);
+        }
+        register.close();
+        return step.get();
     }
 
     private CompletableFuture<Void> awaitAnswer(Version question, long sinceNanos) {
         return afterPause(register::countWrites).thenCompose(writes -> {
             if (writes > question.writes()) {
-                throw refusedBy(Holder.of(question));
+                return refuse();
             }
             return System.nanoTime() - sinceNanos < ANSWER_WAIT.toNanos()
                     ? awaitAnswer(question, sinceNanos)
-                    : takeOver(question);
+                    : takeOver(question).exceptionallyCompose(error -> ifOvertaken(error, this::refuse));
         });
+    }
+
+    /** It reads who serves, as that may be another newcomer. */
+    private CompletableFuture<Void> refuse() {
+        return register.latest().thenCompose(found -> CompletableFuture.failedFuture(refusedBy(Holder.of(found))));
     }
 
     private <T> CompletableFuture<T> afterPause(Supplier<CompletableFuture<T>> step) {
@@ -255,7 +274,7 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
-        return register.replace(last, new Holder(process, socket, handover.encode()).encode())
+        return register.replace(last, new Holder(process, socket, handover.encode(), false).encode())
                 .thenAcceptAsync(
                         written -> {
                             term = own == null ? written.writes() : term;
