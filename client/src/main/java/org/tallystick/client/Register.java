@@ -48,13 +48,14 @@ public final class Register implements AutoCloseable {
     private byte @Nullable [] next;
     private boolean isWriting;
 
-    Register(TallyClient client, String member, String name) {
+    Register(TallyClient client, String member, String app, String name) {
         this.client = client;
         this.member = member;
         this.topic = topicOf(member);
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
-        this.hash = MerkleTree.leafHash(out -> out.raw(key)).a();
+        // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
+        this.hash = MerkleTree.leafHash(out -> out.string(app).raw(key)).a();
     }
 
     /** Holds the registers of a member's apps. The first write creates it, for that member's apps only. */

@@ -31,6 +31,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.PlacementProof;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.config.ClientProfile;
@@ -148,8 +149,8 @@ public final class TallyClient implements AutoCloseable {
 
     /** A value of this app's own, kept in the exchange. */
     public Register register(String name) {
-        return new Register(
-                this, roster().memberName(identity.credential().app().member()), name);
+        AppId app = identity.credential().app();
+        return new Register(this, roster().memberName(app.member()), app.name(), name);
     }
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. */

@@ -187,6 +187,10 @@ final class Rig implements AutoCloseable {
 
     /** All that the topic holds, as the native client verifies it, by partition and offset. */
     List<Message> log(String topic) {
+        return log(client, topic);
+    }
+
+    static List<Message> log(TallyClient client, String topic) {
         long count = IntStream.range(0, client.topic(topic).join().partitionCount())
                 .mapToLong(index -> client.span(new TopicPartition(topic, index))
                         .join()

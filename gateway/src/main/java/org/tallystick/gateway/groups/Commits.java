@@ -16,10 +16,13 @@ import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.App;
@@ -31,6 +34,7 @@ import org.tallystick.ledger.log.Limits;
 
 /** Keeps what an app's groups commit in the exchange, a register for each. Only the coordinator's thread calls it. */
 final class Commits {
+    private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
     private static final String NAMES = "groups";
     private static final int MAX_NAMES = 1000;
     private static final int MAX_OPEN = 2000;
@@ -93,6 +97,14 @@ final class Commits {
                             own.usedAtNanos = System.nanoTime();
                             if (error != null && open.remove(group, own)) {
                                 own.positions.close();
+                                if (Failures.is(Failure.OVER_QUOTA, error)) {
+                                    // The answer to a commit has no room for a reason.
+                                    LOG.warn(
+                                            "The group {} of {} cannot commit, as each group name keeps a named ID in the member's registers. {}",
+                                            group,
+                                            app.name(),
+                                            Failures.causeOf(error).getMessage());
+                                }
                             }
                         },
                         thread));
