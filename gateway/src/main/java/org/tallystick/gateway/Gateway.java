@@ -33,7 +33,10 @@ public final class Gateway implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     /** Below the ten seconds for which Kafka's clients wait to be logged in. */
-    private static final long CLAIM_WAIT_SECONDS = 8;
+    private static final long LOGIN_WAIT_SECONDS = 8;
+
+    /** Long enough to take over while leaders change, or the gateway would call itself ready and then be refused. */
+    private static final long START_WAIT_SECONDS = 30;
 
     private final GatewayOptions options;
     private final Listener listener;
@@ -55,7 +58,8 @@ public final class Gateway implements AutoCloseable {
         this.cluster = new Cluster(options.advertisedHost(), listener.port());
         this.socket = options.listen().getHostString() + ":" + listener.port() + " on " + hostName();
         if (claimsFirst && options.entrance() instanceof Entrance.Open(ClientProfile only)) {
-            Throwable refusal = claim(only).handle((_, error) -> error).join();
+            Throwable refusal =
+                    claim(only, START_WAIT_SECONDS).handle((_, error) -> error).join();
             if (refusal != null) {
                 close();
                 throw (ServedElsewhere) Failures.causeOf(refusal);
@@ -94,7 +98,7 @@ public final class Gateway implements AutoCloseable {
     private final class Sessions implements Session.Source {
         @Override
         public CompletableFuture<Void> admit(ClientProfile profile) {
-            return claim(profile);
+            return claim(profile, LOGIN_WAIT_SECONDS);
         }
 
         @Override
@@ -105,12 +109,12 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Fails only if another gateway serves the app. Reading needs no claim, so it must go on without a quorum (P5). */
-    private CompletableFuture<Void> claim(ClientProfile profile) {
+    private CompletableFuture<Void> claim(ClientProfile profile, long waitSeconds) {
         return sharedBy(profile)
                 .claim()
                 .confirmed()
                 .copy()
-                .orTimeout(CLAIM_WAIT_SECONDS, TimeUnit.SECONDS)
+                .orTimeout(waitSeconds, TimeUnit.SECONDS)
                 .exceptionally(error -> {
                     if (Failures.causeOf(error) instanceof ServedElsewhere refusal) {
                         throw refusal;
