@@ -23,7 +23,8 @@ once after each restart. And fencing by sessions was not enough as it stood: a p
 frozen gateway could have woken and logged a batch that had moved to another ID. A gateway's session now follows from its claim, and is never raised.
 
 **A producer that is not known may start at any number.** That is what lets it sleep for ever. The trap is that its first batch fails and its second passes for the first.
-So the first number is noted before anything can fail.
+So the first number is noted before anything can fail. Two cases slipped through at first. A batch that was too large was refused before it was noted. And a known
+producer's new epoch could start anywhere too, which reordered records of the Java client in a test with failing records and frozen gateways. It must start at 0.
 
 **Where runs are kept.** A register for each producer would use a named ID for each. A single value with all runs would be written whole for each new one, and holds about
 15,000. So the value has the newest 200, and the offsets of earlier writes for the rest.

@@ -125,6 +125,20 @@ class GatewayTest {
         assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("1");
     }
 
+    @Test
+    void aKnownProducerBeginsANewEpochAtZeroAlsoAfterARestart() throws IOException {
+        String topic = rig.topic(1);
+        assertThat(produce(topic, 32, 0, 0, "a")).isEqualTo("0");
+        assertThat(produce(topic, 32, 1, 1, "c")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 32, 1, 0, "b")).isEqualTo("1");
+        assertThat(produce(topic, 32, 1, 1, "c")).isEqualTo("2");
+
+        rig.killAndRestartGateway();
+
+        assertThat(produce(topic, 32, 2, 1, "e")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 32, 2, 0, "d")).isEqualTo("3");
+    }
+
     /** The Java client splits such a batch and sends it again, while the next is already on its way. */
     @Test
     void aBatchNeverOvertakesAFirstOneThatWasTooLarge() throws IOException {

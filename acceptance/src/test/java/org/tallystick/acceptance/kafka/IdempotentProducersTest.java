@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.adversary.ActiveFault;
+import org.tallystick.adversary.Fault;
 import org.tallystick.client.model.Message;
 
 /** Producers that live longer than any publisher ID, and more of them than a partition has room for. */
@@ -121,6 +123,12 @@ class IdempotentProducersTest {
             producers.forEach(producer -> producer.close(Duration.ZERO));
         }
 
+        assertLoggedOnceInOrder(topic, sent, producers.size());
+    }
+
+    /** The producers have sent in turn. */
+    private static void assertLoggedOnceInOrder(String topic, List<Future<RecordMetadata>> sent, int producers)
+            throws InterruptedException, ExecutionException {
         List<Message> log = rig.log(topic);
         assertThat(log).hasSize(sent.size());
         for (int n = 0; n < sent.size(); n++) {
@@ -128,10 +136,53 @@ class IdempotentProducersTest {
             assertThat(log.get(offset).text()).isEqualTo("message " + n);
             assertThat(offset)
                     .isGreaterThan(
-                            n < producers.size()
+                            n < producers
                                     ? -1
-                                    : (int) sent.get(n - producers.size()).get().offset());
+                                    : (int) sent.get(n - producers).get().offset());
         }
+    }
+
+    /** A record that is too large fails, and its producer then raises its epoch and renumbers what it has in flight. */
+    @Test
+    void producersAreExactlyOnceWhileFrozenGatewaysAreReplacedAndEpochsRiseAndTwoMembersLie() throws Exception {
+        String topic = rig.topic(1);
+        int[] ports = {port, Rig.freePort()};
+        List<KafkaProducer<String, String>> producers = IntStream.range(0, 12)
+                .mapToObj(_ -> rig.producer(
+                        bootstrap + ",127.0.0.1:" + ports[1], "request.timeout.ms=2000", "max.request.size=2000000"))
+                .toList();
+        var sent = new ArrayList<Future<RecordMetadata>>();
+        TallyProcess gateway = rig.startGateway(port, app, "--producer-idle 30").awaitOutput("ready:");
+        List<ActiveFault> lies = List.of(rig.exchange.begin(Fault.STALE, 0), rig.exchange.begin(Fault.EQUIVOCATE, 1));
+        try {
+            for (int life = 1; life <= 4; life++) {
+                int awaited = sent.size() + 100 * producers.size();
+                for (int round = 0; sent.size() <= awaited || !sent.get(awaited).isDone(); round++) {
+                    producers.forEach(
+                            producer -> sent.add(producer.send(new ProducerRecord<>(topic, "message " + sent.size()))));
+                    if (round % 50 == 0) {
+                        producers
+                                .get((round / 50 + life) % producers.size())
+                                .send(new ProducerRecord<>(topic, "x".repeat(1_500_000)));
+                    }
+                    Thread.sleep(20);
+                }
+                try (TallyProcess frozen = gateway) {
+                    frozen.signal("STOP");
+                    gateway = rig.startGateway(ports[life % 2], app, "--producer-idle 30")
+                            .awaitOutput("ready:");
+                    frozen.signal("CONT");
+                    frozen.awaitExit().failedSaying("has taken over");
+                }
+            }
+            producers.forEach(KafkaProducer::flush);
+        } finally {
+            producers.forEach(producer -> producer.close(Duration.ZERO));
+            gateway.close();
+            lies.forEach(ActiveFault::end);
+        }
+        rig.exchange.awaitCurrent();
+        assertLoggedOnceInOrder(topic, sent, producers.size());
     }
 
     @Test

@@ -53,6 +53,7 @@ final class ProducerState {
 
     private short latestEpochSeen = -1;
     private int firstSequenceSeen;
+    private boolean hasSeenEpochRise;
     private boolean mustAskTheLog;
     private int unanswered;
     private long usedAtMillis;
@@ -114,6 +115,7 @@ final class ProducerState {
      */
     CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<Topic> ready) {
         if (batch.epoch() > latestEpochSeen) {
+            hasSeenEpochRise = latestEpochSeen >= 0;
             latestEpochSeen = batch.epoch();
             firstSequenceSeen = batch.firstSequence();
         }
@@ -141,10 +143,13 @@ final class ProducerState {
         }
         if (batch.epoch() > epoch) {
             return settled.thenCompose(_ -> {
+                // A known producer begins each epoch at 0, as with Kafka. The Java client can send a new batch
+                // under the new epoch before those that it has renumbered.
+                boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
                 runs.forEach(Run::end);
                 runs.clear();
                 epoch = batch.epoch();
-                nextPosition = firstSequenceSeen;
+                nextPosition = isKnown ? 0 : firstSequenceSeen;
                 return send(batch);
             });
         }
