@@ -3,11 +3,19 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
@@ -25,6 +33,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Succession;
 
 /** Whatever makes a replica withhold its vote must let go again, and what it holds meanwhile must stay bounded (P8, P9). */
 class ProgressTest {
@@ -121,7 +130,7 @@ class ProgressTest {
             Proposal proposal = firstProposal(partition);
             leader.deliver(0, proposal);
             for (int voter = 1; voter <= 4; voter++) {
-                group.hosts.get(voter).deliver(0, prepare(voter, proposal));
+                group.hosts.get(voter).deliver(0, vote(Phase.PREPARE, voter, proposal));
             }
             group.runFor(SECOND / 100);
         }
@@ -155,6 +164,231 @@ class ProgressTest {
         }
 
         assertThat(follower.uncertifiedBytes()).isGreaterThan(68L * Limits.MIB);
+    }
+
+    /** No peer will take such a lock, so no view change will certify it. */
+    @Test
+    void aReplicaWhoseLockTheOthersHaveOutrankedLetsGoOfIt() {
+        strandTheFollowerWithALock();
+
+        assertThat(follower.uncertifiedBytes()).isZero();
+    }
+
+    @Test
+    void aWaitThatEndedWithoutACertificateIsNotHeldAgainstTheNextBatch() {
+        int partition = strandTheFollowerWithALock();
+        group.hosts.forEach(host -> host.syncMicros = SECOND / 15);
+        List<Statement> said = statementsOf(follower);
+
+        group.submit(0, 0, 1, List.of(partition), new byte[1]);
+        group.runUntil(() -> follower.height(partition) == 2);
+
+        assertThat(said).noneMatch(statement -> statement instanceof Statement.AskView ask && ask.blames());
+    }
+
+    @Test
+    void anIdleLeaderLetsGoOfALockThatTheOthersHaveOutrankedToo() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        for (long view : List.of((long) MEMBERS, MEMBERS + firstViewLedBy(0, partition))) {
+            leader.lie(new Statement.AskView(partition, view, false));
+            group.runFor(2 * SECOND);
+            assertThat(follower.replica.views()).containsEntry(partition, view);
+        }
+        // So that it is not handed the partition back.
+        leader.isUp = false;
+
+        leader.peers()
+                .filter(member -> member != 0)
+                .forEach(member -> leader.deliver(member, lockOn(proposalOf(MEMBERS, certified))));
+        leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
+        group.runFor(40 * SECOND);
+
+        assertThat(follower.heldBytes).isGreaterThan(Limits.MIB);
+        assertThat(follower.uncertifiedBytes()).isZero();
+    }
+
+    @Test
+    void aLiarCannotPushCertifiedBatchesAtAReplicaFasterThanItsDiskTakesThem() {
+        List<Integer> partitions = partitionsOfTheLeader(100);
+        follower.syncMicros = 10 * SECOND;
+
+        partitions.forEach(partition -> leader.deliver(0, proofOn(Phase.ATTEST, firstProposal(partition))));
+        group.runFor(SECOND / 10);
+
+        assertThat(partitions.stream().filter(partition -> follower.height(partition) > 0))
+                .hasSizeBetween(1, 50);
+    }
+
+    /** They are never certified, so they count against no rate. */
+    @Test
+    void aLeaderCannotKeepAFollowersDiskBusyWithBatchesThatItAbandons() {
+        List<Integer> partitions = partitionsOfTheLeader(60);
+        List<Proposal.Entry> entries = partitions.stream()
+                .map(partition -> firstProposal(partition).entries().getFirst())
+                .toList();
+
+        for (long view = 0; view < 4 * MEMBERS; view += MEMBERS) {
+            for (Proposal.Entry entry : entries) {
+                leader.deliver(0, new Proposal(List.of(new Proposal.Entry(view, entry.batch(), entry.admissions()))));
+                group.runFor(SECOND / 1000);
+            }
+            for (int partition : partitions) {
+                leader.lie(new Statement.AskView(partition, view + MEMBERS, false));
+            }
+            group.runFor(SECOND / 10);
+            assertThat(follower.uncertifiedBytes()).isZero();
+        }
+
+        assertThat(follower.heldBytes).isBetween(60L * Limits.MIB, 75L * Limits.MIB);
+        group.runFor(SECOND);
+        assertThatTheLeaderGetsTheFollowersVote();
+    }
+
+    private static long firstViewLedBy(int member, int partition) {
+        return LongStream.range(0, MEMBERS)
+                .filter(view -> Succession.leader(partition, view, MEMBERS) == member)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The leader has saved up two locks: one on a further batch, and one of a later view on the last certified batch. */
+    private int strandTheFollowerWithALock() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        for (int member = 2; member < MEMBERS; member++) {
+            leader.deliver(member, lockOn(proposalOf(MEMBERS, certified)));
+        }
+        group.hosts.get(2).deliver(LEADER, lockOn(proposalOf(MEMBERS, certified)));
+        leader.deliver(0, lockOn(proposalOf(0, largeBatchAfter(certified))));
+        group.runFor(SECOND);
+        assertThat(follower.uncertifiedBytes()).isGreaterThan(Limits.MIB);
+        group.runFor(40 * SECOND);
+        return partition;
+    }
+
+    @Test
+    void aLiarCannotHaveOneLockWrittenAndReleasedOverAndOver() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Batch certified = publishIn(partition);
+        leader.sends = message -> !(message instanceof NewViews);
+        leader.broadcast(lockOn(proposalOf(MEMBERS, certified)));
+        group.runFor(2 * SECOND);
+        leader.lie(new Statement.AskView(partition, 2 * MEMBERS, false));
+        group.runFor(SECOND);
+        assertThat(follower.replica.views()).containsEntry(partition, 2L * MEMBERS);
+
+        LockChain outranked = lockOn(proposalOf(0, largeBatchAfter(certified)));
+        for (int i = 0; i < 170; i++) {
+            leader.deliver(0, outranked);
+            group.runFor(SECOND / 5);
+        }
+
+        assertThat(follower.heldBytes).isLessThan(2L * Limits.MIB);
+    }
+
+    /** That leader cannot propose the locked batches, because its views started without them. */
+    @Test
+    void savedUpLocksDoNotGetAnHonestLeaderShunned() {
+        int successor = 3;
+        List<Integer> partitions = partitionsOfTheLeader(20);
+        for (int partition : partitions) {
+            leader.lie(new Statement.AskView(partition, firstViewLedBy(successor, partition), false));
+        }
+        group.runFor(2 * SECOND);
+
+        partitions.forEach(partition -> leader.broadcast(lockOn(firstProposal(partition))));
+        group.runFor(3 * SECOND);
+
+        assertThat(partitions).allMatch(partition -> follower.height(partition) == 1);
+        assertThat(follower.replica.conduct(successor).isShunned()).isFalse();
+    }
+
+    @Test
+    void aFollowerThatLetGoOfABatchAndRestartedTakesNoSecondBaseForThatView() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        Proposal rival = firstProposal(partition);
+        Batch base = rival.entries().getFirst().batch();
+        var prepared = new Leaf(partition, MEMBERS, 1, group.roster.exchange());
+        group.restartHavingPrepared(0, prepared);
+        group.runFor(2 * SECOND);
+        MemoryGroup.Host restarted = group.hosts.getFirst();
+        assertThat(restarted.replica.status().abstaining()).isZero();
+        List<Statement> said = statementsOf(restarted);
+
+        leader.deliver(0, newView(lockOn(rival).proof()));
+        leader.deliver(0, lockOn(rival));
+        Submission next = group.firstSlices(LEADER, partition, IntStream.of(1), new byte[1])
+                .getFirst();
+        Batch onTop = Batch.after(base.head(), 0, 0, group.wallMillis(), 1, List.of(next.slice()));
+        leader.deliver(0, new Proposal(List.of(new Proposal.Entry(MEMBERS, onTop, List.of(next.admission())))));
+        group.runFor(SECOND / 2);
+
+        assertThat(restarted.heldBytes).as("it has the base").isGreaterThan(Limits.MIB);
+        assertThat(said).noneMatch(Statement.Vote.class::isInstance);
+    }
+
+    /** The liars answer with nothing, each just before the other's turn to be asked first. One of the delays is in step with that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void twoLiarsCannotKeepAPartitionsCatchUpToThemselves(int delayTenths) {
+        int partition = 5;
+        group.createPartitions(MEMBERS);
+        group.runFor(SECOND + delayTenths * SECOND / 10);
+        var answerAt = new HashMap<Integer, Long>();
+        var answers = new HashMap<Integer, HistoryReply>();
+        follower.reaches = (to, message) -> {
+            if (to >= 5 && message instanceof HistoryQuery query) {
+                answerAt.put(to, group.now + (to == 5 ? 0 : SECOND * 45 / 100));
+                answers.put(to, new HistoryReply(query.id(), List.of()));
+                return false;
+            }
+            return true;
+        };
+        for (MemoryGroup.Host liar : group.hosts.subList(5, MEMBERS)) {
+            liar.reaches = (to, message) -> {
+                if (to == 0 && message instanceof Heartbeat beat) {
+                    liar.deliver(0, claiming(beat, new Height(partition, 1)));
+                }
+                return to != 0 || !(message instanceof Heartbeat || message instanceof Proposal);
+            };
+        }
+
+        for (int millis = 0; millis < 6_000; millis++) {
+            if (millis == 3_000) {
+                group.submit(5, 0, 0, List.of(partition), new byte[1]);
+            }
+            for (int liar = 5; liar < MEMBERS; liar++) {
+                if (group.now >= answerAt.getOrDefault(liar, Long.MAX_VALUE)) {
+                    answerAt.remove(liar);
+                    group.hosts.get(liar).deliver(0, Objects.requireNonNull(answers.get(liar)));
+                }
+            }
+            group.runFor(SECOND / 1000);
+        }
+
+        assertThat(follower.height(partition)).isEqualTo(1);
+    }
+
+    private static Heartbeat claiming(Heartbeat beat, Height height) {
+        return new Heartbeat(
+                beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), beat.opinion(), List.of(height));
+    }
+
+    private Batch publishIn(int partition) {
+        group.submit(0, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> group.hosts.stream().allMatch(host -> host.height(partition) == 1));
+        return Objects.requireNonNull(follower.log.get(partition)).getFirst().first();
+    }
+
+    private Batch largeBatchAfter(Batch parent) {
+        Submission slice = group.firstSlices(LEADER, parent.partition(), IntStream.of(0), MEBIBYTE)
+                .getFirst();
+        return Batch.after(parent.head(), 0, 0, group.wallMillis(), 1, List.of(slice.slice()));
+    }
+
+    private static Proposal proposalOf(long view, Batch batch) {
+        return new Proposal(List.of(new Proposal.Entry(view, batch, List.of())));
     }
 
     /** The proposal is for a height that no batch can have. Followers once asked each other about the height below it. */
@@ -224,8 +458,8 @@ class ProgressTest {
     }
 
     /** A vote as that member would have cast it before it let go of the batch. */
-    private Envelope prepare(int voter, Proposal proposal) {
-        var vote = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+    private Envelope vote(Phase phase, int voter, Proposal proposal) {
+        var vote = new Statement.Vote(phase, proposal.bundle().id(), LeafSet.ALL);
         return Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(vote));
     }
 
@@ -242,12 +476,16 @@ class ProgressTest {
     }
 
     private LockChain lockOn(Proposal proposal) {
+        return proofOn(Phase.PREPARE, proposal);
+    }
+
+    private LockChain proofOn(Phase phase, Proposal proposal) {
         List<SignedVote> votes = IntStream.rangeClosed(1, 5)
                 .mapToObj(voter ->
-                        new SignedVote(LeafSet.ALL, prepare(voter, proposal).endorsementOf(0)))
+                        new SignedVote(LeafSet.ALL, vote(phase, voter, proposal).endorsementOf(0)))
                 .toList();
         var proof = new QuorumProof(
-                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+                phase, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
         return new LockChain(proof, List.of(proposal.entries().getFirst().batch()));
     }
 }
