@@ -17,6 +17,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -33,6 +34,11 @@ class DamageTest {
     private final Machine machine = new Machine(1);
     private final Traffic traffic = new Traffic();
 
+    @Test
+    void rotIsFoundAlsoWhereTheLastFrameHasASegmentToItself() throws IOException {
+        rotLeavesAPrefixAndAmnesiaEvenIfRecoveryCrashesAtAnyStep(-252214);
+    }
+
     @Property(tries = 12, shrinking = ShrinkingMode.OFF)
     void rotLeavesAPrefixAndAmnesiaEvenIfRecoveryCrashesAtAnyStep(@ForAll long seed) throws IOException {
         List<List<JournalRecord>> script = Script.of(seed, 36);
@@ -45,7 +51,11 @@ class DamageTest {
             List<String> segments = victim.files("journal-");
             String spoilt = segments.get(segments.size() - 3);
             if (victim.random.nextBoolean()) {
-                victim.disk.flipBit(spoilt, victim.random.nextInt(FrameHeader.BYTES + 9));
+                // Rot in the very last frame cannot be told from a tear, so the frame that is spoilt is an earlier one.
+                boolean isLast = firstFrameOf(victim, spoilt).sequence() == script.size();
+                victim.disk.flipBit(
+                        isLast ? segments.get(segments.size() - 4) : spoilt,
+                        victim.random.nextInt(FrameHeader.BYTES + 9));
             } else {
                 victim.disk.delete(spoilt);
                 victim.disk.syncFolder();
@@ -265,6 +275,12 @@ class DamageTest {
             machine.disk.flipBit(file, position);
         }
         assertThat(caught).isGreaterThanOrEqualTo(good.length / share);
+    }
+
+    private static FrameHeader firstFrameOf(Machine machine, String segment) throws IOException {
+        var afterSalt = ByteBuffer.allocate(FrameHeader.BYTES - Long.BYTES);
+        machine.disk.read(segment, Long.BYTES, afterSalt);
+        return FrameHeader.read(new ByteReader(afterSalt.clear()));
     }
 
     private static void assertKeepsAPrefixWithAmnesia(Machine machine, List<List<JournalRecord>> script) {
