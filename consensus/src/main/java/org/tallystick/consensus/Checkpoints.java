@@ -19,14 +19,22 @@ final class Checkpoints {
     private final Context context;
     private final Partitions partitions;
     private final Peers peers;
+    private final Patience patience;
     private final CatchUp catchUp;
     private final ViewChanges viewChanges;
     private int cursor;
 
-    Checkpoints(Context context, Partitions partitions, Peers peers, CatchUp catchUp, ViewChanges viewChanges) {
+    Checkpoints(
+            Context context,
+            Partitions partitions,
+            Peers peers,
+            Patience patience,
+            CatchUp catchUp,
+            ViewChanges viewChanges) {
         this.context = context;
         this.partitions = partitions;
         this.peers = peers;
+        this.patience = patience;
         this.catchUp = catchUp;
         this.viewChanges = viewChanges;
     }
@@ -85,14 +93,7 @@ final class Checkpoints {
         if (timers.checkpointDueSince == Context.NEVER) {
             timers.checkpointDueSince = context.now;
         }
-        // A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it.
-        long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (isCalledFor(partition)) {
-            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be
-            // used.
-            marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, SEAL_MICROS) : 0;
-        }
-        if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= timers.backOff(marginMicros)) {
+        if (context.since(Math.max(timers.checkpointDueSince, timers.leaderSince)) >= allowedMicros(partition)) {
             viewChanges.complain(partition);
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);
@@ -100,5 +101,22 @@ final class Checkpoints {
         if (partition.mayPropose) {
             partition.markChanged();
         }
+    }
+
+    /**
+     * A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it. After that it has the
+     * same timeout as for a slice, or slow nodes would depose each other in every partition at once.
+     */
+    private long allowedMicros(Partition partition) {
+        long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
+        if (isCalledFor(partition)) {
+            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be
+            // used.
+            if (!peers.isFit(partition.leader())) {
+                return 0;
+            }
+            marginMicros = Math.min(marginMicros, SEAL_MICROS);
+        }
+        return partition.timers.backOff(marginMicros) + 2 * patience.microsFor(partition);
     }
 }

@@ -48,7 +48,7 @@ final class Rejoins {
                         new Ballots.Nonce(boot, partition.askedView()),
                         (old, fresh) -> old.boot() == boot ? old : fresh);
         if (partition.isStarted() && partition.leader() != member && peers.isFit(partition.leader())) {
-            viewChanges.renew(partition);
+            viewChanges.plan(partition, partition.view() + context.seat.size());
         } else {
             // Members may disagree on who is fit to lead next. Plans for different views never add up, but complaints
             // do.

@@ -103,7 +103,7 @@ public final class Replica {
         viewChanges = new ViewChanges(context, peers, patience, detective);
         viewStarts = new ViewStarts(context, settlement);
         deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
-        checkpoints = new Checkpoints(context, partitions, peers, catchUp, viewChanges);
+        checkpoints = new Checkpoints(context, partitions, peers, patience, catchUp, viewChanges);
         abandoned = new AbandonedBatches(context, partitions);
         handBack = new HandBack(context, partitions, peers, viewChanges);
         handOver = new HandOver(context, partitions, peers, viewChanges);

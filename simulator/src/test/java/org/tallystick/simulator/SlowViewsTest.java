@@ -60,6 +60,21 @@ class SlowViewsTest extends Story {
                 .isTrue();
     }
 
+    /** A round trip takes 3 s, so a slice may wait 18 s. The margin that this topic allows for clocks is only 11 s. */
+    @Test
+    void aLeaderIsGivenAsLongForACheckpointAsRoundTripsShowThatItNeeds() {
+        Topic brief = topicWithACheckpointToCome();
+        exchange.cutPowerEverywhere();
+        exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !(message instanceof NewViews));
+        viewsTakeToStart(12 * SECOND);
+        exchange.startAll();
+
+        assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
+                .isTrue();
+        assertThat(exchange.leaderOf(brief.partitionId(0))).isEqualTo(SOUTH_PORT);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("its renewal").isOne();
+    }
+
     /** Every checkpoint arrives too late for its date to be accepted, and the view in which it is proposed is then stuck. */
     @Test
     void checkpointsThatAreAllRefusedDoNotKeepRecordsOut() {
