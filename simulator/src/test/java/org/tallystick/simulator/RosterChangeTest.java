@@ -3,9 +3,11 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;
@@ -19,6 +21,7 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.lie.Thieves;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
 
 class RosterChangeTest extends Story {
     private final Reseating members = new Reseating(exchange, true);
@@ -134,6 +137,22 @@ class RosterChangeTest extends Story {
 
         assertHappened(Lie.COUNTER_BY_A_RETIRED_KEY);
         assertThat(exchange.count(Milestone.AMNESIA_FOUND)).isZero();
+    }
+
+    @Test
+    void aGroupCountsAsAddedEvenIfItsKeysHaveChangedSince() {
+        var wide = new SimulatedExchange(new World(1, null), 7, 2, 1, Tuning.DEFAULT);
+        wide.groups().forEach(SimulatedExchange::startAll);
+        var answers = new AtomicInteger();
+        wide.addGroup(1, CUSTOMS, answers::incrementAndGet);
+        wide.runUntil(() -> answers.get() == 1);
+        var seats = new Reseating(wide, false);
+        seats.change(SOUTH_PORT, false, _ -> {});
+        wide.runUntil(seats::isDoneEverywhere);
+
+        wide.addGroup(1, CUSTOMS, answers::incrementAndGet);
+
+        assertThat(wide.reaches(() -> answers.get() == 2, 10 * SECOND)).isTrue();
     }
 
     @Test

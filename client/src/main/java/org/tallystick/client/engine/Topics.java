@@ -322,9 +322,10 @@ final class Topics {
         return result;
     }
 
+    /** It goes by the group as it was chartered, since a change of keys may have followed at once. */
     private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
         int groups = roster.groups().size();
-        if (charter.number() < groups && roster.group(charter.number()).equals(charter.group())) {
+        if (charter.number() < groups && roster.firstGroup(charter.number()).equals(charter.group())) {
             result.complete(roster);
             return;
         }
