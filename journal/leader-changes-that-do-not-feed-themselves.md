@@ -35,7 +35,7 @@ The aims are half of the earlier 1,000 a second in every 30 s of the overload, a
 
 No run in the table that was checked had a violation or a failed message. The old code's last runs on B and E were stopped before their check. One run in the fourth row and two in the fifth had 765 MB of heap. **The first aim is met, and the second is met in one run of five.** These machines differ, and vary: one build in
 between took 39 s on C and about 68 s on A. So the table does not show that any one change shortens the recovery. The nodes need 15 to 25 s to start, and a third of all CPU time then goes to
-the JIT compiler. About 2,000 partitions still change leader some 20 s after the nodes are current, and we have not shown why.
+the JIT compiler. About 2,000 partitions still change leader some 20 s after the nodes are current, for the reason given [below](#where-the-time-after-a-restart-goes).
 
 Run back to back, the new code was ahead on all five machines. On 3 cores and on 2 the old code collapsed in the overload, and so did the new code until the clients were mended:
 
@@ -45,3 +45,46 @@ Run back to back, the new code was ahead on all five machines. On 3 cores and on
 - **At scale 1** a machine of 16 GB is too small. With 765 MB a node of the old code ran out of heap. With 1,500 MB the old code came through once, and in the one run of the new code the machine ran out of memory.
 
 Also tried and dropped: a lower priority for the compiler's threads (slower), and accusing nobody while more than f leaders are late (honest members were accused all the same).
+
+## Where the time after a restart goes
+
+**The second aim is still not met, and the changes below did not shorten the recovery.** They removed one wave of needless leader changes. What is left is mostly a lack of CPU.
+
+We logged the reason for each ask, and profiled a shorter workload: the same 1,000 messages a second, no overload, and a power cut at 45 s. In the first 40 s after the restart, the nodes'
+129 s of CPU went to the JIT compilers (45 s, over two thirds of it the optimizing one), starting (21 s, of which replaying the journal took about 6), clients' handshakes and signature checks (14 s) and the replicas' threads (12 s).
+The nodes were current after about 15 s, and then took 20 s to renew their views. We did not measure the clients' back-off, and no count of ours would have shown a lock sent by `AbandonedBatches`.
+
+- **The leader changes 20 s later were checkpoints' timeouts.** After the outage one is due in every partition. A leader had a fixed 18 s for it, while round trips of 4 to 6 s gave it 24 to 36 s for a slice. It now has the slice's timeout as well as the margin for clocks.
+- **Renewals waited in the queue**, 128 to a leader for each round trip, or about 250 a second in all. So the others' timers ran out on changes that the leader had not yet been allowed to ask for. Renewals no longer wait.
+
+The whole workload, on seven more machines of 4 cores. Each cell is one run: seconds until the backlog was gone, and in brackets the leader changes from the power cut to the end, hand-backs included.
+
+| Machine | Before | Renewals at once | Both changes |
+|---|---|---|---|
+| F | 72 (5,455) | | 76 (5,365) |
+| G | 48 (2,343) | | 51 (2,006) |
+| H | 57 (3,282) | | 55 (785) |
+| I | 60 (4,225) | | 78 (3,975) |
+| J | 64 (5,349) | 87 (2,790) | 58 (1,266) |
+| K | 101 (6,057) | 119 (11,661) | 97 (842) |
+| L | 49 (1,900) | 62 (2,431) | 58 (2,664) |
+
+Four runs of seven were within 60 s before, and four are now. The mean went from 64 to 68 s, and leader changes from 4,100 to 2,400. Renewing at once is worse without the longer timeout. The worst 30 s of the overload had 3,694 to 6,440 a second before and 2,550 to 5,989 with both changes, and was
+lower on six of the seven machines; one run each cannot tell whether that is noise. No run had a violation or a failed message. The first runs on F and I and the middle column had the logging in them. The last runs on F and I were of a later commit, with other changes merged. We stopped one
+earlier run on each of those two before its power cut, to try something else.
+
+Also tried:
+
+| Change | Short workload, seconds to clear | Outcome |
+|---|---|---|
+| None | G: 55, H: 57 | |
+| Renewals at once | G: about 40, H: 53 | Kept |
+| Both changes | F: 50, with 5 leader changes | Kept |
+| No optimizing compiler (`-XX:TieredStopAtLevel=1`) | H: 30 | Dropped. Warm nodes carry about half as much, so the overload was not over by the power cut, and the whole workload took 162 s on F and 108 s on I. |
+| Ten times the thresholds for that compiler | G: 48 | One run, and not tried under overload. Worth a proper trial. |
+| Both changes, and no checkpoint is proposed while round trips are long | I: 56 | Dropped. We had guessed that many checkpoints arrive too late for their dates. On F one node refused none of 19,000, and on I, with this change, 172 of 16,000. |
+
+**Still open.** The nodes begin to listen up to 12 s apart, and the last are shunned for their silence, which moves hundreds of partitions and later moves them back. On F, I and L a second wave came some 45 s after the first node listened, while the backlog
+was still being worked off: members were accused of having been timed out of several partitions. So the grace had ended by then, but we have not shown why those slices were late.
+
+The runs of the simulator that followed these changes found a fault elsewhere. An administrator was told that a group had not been added if its keys changed before the answer was read.
