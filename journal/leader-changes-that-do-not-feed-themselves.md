@@ -55,7 +55,7 @@ We logged the reason for each ask, and profiled a shorter workload: the same 1,0
 The nodes were current after about 15 s, and then took 20 s to renew their views. We did not measure the clients' back-off, and no count of ours would have shown a lock sent by `AbandonedBatches`.
 
 - **The leader changes 20 s later were checkpoints' timeouts.** After the outage one is due in every partition. A leader had a fixed 18 s for it, while round trips of 4 to 6 s gave it 24 to 36 s for a slice. It now has the slice's timeout as well as the margin for clocks.
-- **Renewals waited in the queue**, 128 to a leader for each round trip, or about 250 a second in all. So the others' timers ran out on changes that the leader had not yet been allowed to ask for. Renewals no longer wait.
+- **Renewals waited in the queue**, 128 to a leader for each round trip, or about 250 a second in all. So the others' timers ran out on changes that the leader had not yet been allowed to ask for. We tried letting them go at once (af93a76).
 
 The whole workload, on seven more machines of 4 cores. Each cell is one run: seconds until the backlog was gone, and in brackets the leader changes from the power cut to the end, hand-backs included.
 
@@ -78,11 +78,13 @@ Also tried:
 | Change | Short workload, seconds to clear | Outcome |
 |---|---|---|
 | None | G: 55, H: 57 | |
-| Renewals at once | G: about 40, H: 53 | Kept |
-| Both changes | F: 50, with 5 leader changes | Kept |
+| Renewals at once | G: about 40, H: 53 | Taken out again |
+| Both changes | F: 50, with 5 leader changes | Only the checkpoints' timeout was kept |
 | No optimizing compiler (`-XX:TieredStopAtLevel=1`) | H: 30 | Dropped. Warm nodes carry about half as much, so the overload was not over by the power cut, and the whole workload took 162 s on F and 108 s on I. |
 | Ten times the thresholds for that compiler | G: 48 | One run, and not tried under overload. Worth a proper trial. |
 | Both changes, and no checkpoint is proposed while round trips are long | I: 56 | Dropped. We had guessed that many checkpoints arrive too late for their dates. On F one node refused none of 19,000, and on I, with this change, 172 of 16,000. |
+
+Renewing at once was an exception to the bound on view changes, and on the whole workload it gained no time. So renewals wait in the queue again. The longer timeout for checkpoints has not been measured alone.
 
 **Still open.** The nodes begin to listen up to 12 s apart, and the last are shunned for their silence, which moves hundreds of partitions and later moves them back. On F, I and L a second wave came some 45 s after the first node listened, while the backlog
 was still being worked off: members were accused of having been timed out of several partitions. So the grace had ended by then, but we have not shown why those slices were late.

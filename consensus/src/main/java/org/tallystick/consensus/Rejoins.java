@@ -10,14 +10,12 @@ final class Rejoins {
 
     private static final int MAX_SAVED_UP = 5 * ALLOWED_PER_STEP;
 
-    private final Seat seat;
     private final Partitions partitions;
     private final Peers peers;
     private final ViewChanges viewChanges;
     private final int[] allowed;
 
     Rejoins(Seat seat, Partitions partitions, Peers peers, ViewChanges viewChanges) {
-        this.seat = seat;
         this.partitions = partitions;
         this.peers = peers;
         this.viewChanges = viewChanges;
@@ -50,7 +48,7 @@ final class Rejoins {
                         new Ballots.Nonce(boot, partition.askedView()),
                         (old, fresh) -> old.boot() == boot ? old : fresh);
         if (partition.isStarted() && partition.leader() != member && peers.isFit(partition.leader())) {
-            viewChanges.plan(partition, partition.view() + seat.size());
+            viewChanges.renew(partition);
         } else {
             // Members may disagree on who is fit to lead next. Plans for different views never add up, but complaints
             // do.

@@ -12,8 +12,7 @@ import org.tallystick.ledger.governance.Catalog;
 
 /**
  * Bounds the view changes that this replica starts. Thousands at once would all be slow, and each would be given up for the
- * next before its view had started. Joining a change that others have started never waits here, nor does a leader's renewal of a
- * view in which it may not propose.
+ * next before its view had started. Joining a change that others have started never waits here.
  *
  * <p>There is one queue for each member that is to lead, so a member that starts no views holds up only the changes to itself.
  * The replica asks only for the changes at the front of a queue. Each leaves when its view has started, or after one timeout.

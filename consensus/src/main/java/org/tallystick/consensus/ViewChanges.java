@@ -87,14 +87,9 @@ final class ViewChanges {
         }
     }
 
-    /**
-     * For a leader that may not propose in its view. It asks for its next one, and does not wait in the queue: the partition can do nothing until it is
-     * renewed, and after a power cut the others' timers are running in all of them.
-     */
+    /** Asks for the next view that has the same leader. */
     void renew(Partition partition) {
-        if (mayPlan(partition)) {
-            ask(partition, partition.view() + context.seat.size(), false);
-        }
+        plan(partition, partition.view() + context.seat.size());
     }
 
     /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */

@@ -22,7 +22,6 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
 
 /** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */
@@ -58,7 +57,7 @@ class ViewChangeLimitsTest {
     private List<Statement.AskView> unheardAsks() {
         var asks = new ArrayList<Statement.AskView>();
         var seen = new ArrayList<Envelope>();
-        group.hosts.get(HOME).sends = message -> {
+        home.sends = message -> {
             if (message instanceof Envelope envelope && !seen.contains(envelope)) {
                 seen.add(envelope);
                 envelope.statements().stream()
@@ -104,20 +103,6 @@ class ViewChangeLimitsTest {
 
         group.runFor(3 * SECOND);
         assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(200L);
-    }
-
-    @Test
-    void aLeaderThatHasRestartedRenewsAllItsViewsAtOnceAndRepeatsNoneWithinAPeriod() {
-        group.createPartitions(MANY);
-        group.restartHavingPrepared(HOME, new Leaf(HOME, 0, 1, group.roster.exchange()));
-        group.runFor(2 * SECOND);
-        List<Statement.AskView> asks = unheardAsks();
-
-        publishTo(ledBy(HOME));
-        group.runFor(SECOND / 3);
-
-        assertThat(asks).noneMatch(Statement.AskView::blames);
-        assertThat(asks).map(Statement.AskView::partition).containsExactlyInAnyOrderElementsOf(ledBy(HOME));
     }
 
     @Test
