@@ -90,3 +90,16 @@ Renewing at once was an exception to the bound on view changes, and on the whole
 was still being worked off: members were accused of having been timed out of several partitions. So the grace had ended by then, but we have not shown why those slices were late.
 
 The runs of the simulator that followed these changes found a fault elsewhere. An administrator was told that a group had not been added if its keys changed before the answer was read.
+
+## On four cores of a quiet machine
+
+The virtual machines above are slower than four cores of the 32-core machine on which the collapse was first seen. These runs used such a machine, with `taskset -c 0-3`, the default heap, and old and new in turn.
+The new code is 542e979, which has the bound and the timeouts, but not the later change for checkpoints.
+
+| Code | Worst 30 s of the overload, a second (aim: 505) | Backlog gone after (aim: 60 s) | Leader changes |
+|---|---|---|---|
+| 8f196f6 | The load process died in two runs. 8,260 in the third | 53 s in the third | 18,779 |
+| 542e979 | 5,411, 8,602 and 5,937 | 53, 49 and 50 s | 13,166, 10,248 and 14,730 |
+
+Both aims were met in all three runs, with no violation and nothing failed or undelivered. But the old code met them too in the one run that it finished, so these runs show no gain in speed. The evidence that the collapse
+is gone is `SlowViewsTest`, and the runs on 2 and 3 cores above.
