@@ -77,11 +77,15 @@ class PublishingTest {
         long tooOld = intended.stream()
                 .filter(message -> message.intendedMicros() < 45_000_000)
                 .count();
-        assertThat(seen.dropped.sum()).isGreaterThanOrEqualTo(tooOld);
+        // The clock is a real one, so a test that is held up drops later messages too. Each is still counted once.
+        long due = intended.stream()
+                .filter(message ->
+                        message.intendedMicros() <= accepted.getLast().intendedMicros())
+                .count();
+        assertThat(seen.dropped.sum()).isGreaterThanOrEqualTo(tooOld).isEqualTo(due - accepted.size());
         assertThat(seen.droppedUnoffered.sum()).isZero();
         assertThat(accepted.getFirst())
-                .isEqualTo(new Payload.Stamp(
-                        0, 0, intended.get(seen.dropped.intValue()).intendedMicros()));
+                .isEqualTo(new Payload.Stamp(0, 0, intended.get((int) tooOld).intendedMicros()));
         assertThat(accepted.getLast().sequence()).isEqualTo(accepted.size() - 1);
         // The wait was the library's doing, so only the first offer says anything about the generator.
         assertThat(publishing.driver.lateness().stream()
