@@ -22,6 +22,9 @@ final class StandingWatch {
     /** On a slower network the jitter alone makes a node miss a heartbeat now and then, and it says so. */
     private static final long STEADY_LATENCY_MICROS = 20 * World.MILLISECOND;
 
+    /** From the last look before a timeout until the heartbeat that tells of it. */
+    private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
+
     private static final long GAP_MICROS = 100 * World.MILLISECOND;
 
     private final SimulatedExchange group;
@@ -31,6 +34,9 @@ final class StandingWatch {
     private List<Machine> running = List.of();
     private long restartsAndEpochs;
     private long changedAtMicros;
+
+    /** When an honest node last had a slice waiting from the time of the accidents. A timeout may outlast the settling. */
+    private long leftoverSeenAtMicros;
 
     private StandingWatch(SimulatedExchange group) {
         this.group = group;
@@ -53,6 +59,9 @@ final class StandingWatch {
                         machine.equivocationsOf(other.member()) == 0,
                         () -> machine + " takes " + other + " for an equivocator");
             }
+            if (machine.longestWaitMicros() > world.nowMicros() - changedAtMicros) {
+                leftoverSeenAtMicros = world.nowMicros();
+            }
             if (machine.isVoting()) {
                 votingSinceMicros.putIfAbsent(machine, world.nowMicros());
             } else {
@@ -74,6 +83,7 @@ final class StandingWatch {
         for (Machine other : newlyAccused == 0 ? List.<Machine>of() : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
                     (newlyAccused >> other.member() & 1) == 0
+                            || world.nowMicros() - leftoverSeenAtMicros <= ACCUSATION_DELAY_MICROS
                             || !(hasLongVoted(from) && hasLongVoted(other) && isSettled()),
                     () -> from + " accuses " + other);
         }
