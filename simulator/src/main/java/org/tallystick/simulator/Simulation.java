@@ -271,12 +271,13 @@ public final class Simulation {
         separateTwins();
         traffic.flow(durationMicros, storm::isRaging);
         withPolitics(members -> members.flow(durationMicros, storm::isRaging));
-        var stormy = new ArrayList<SimulatedExchange>();
+        var stormy = new ArrayList<StandingWatch>();
         for (int group = 0; group < groups.size(); group++) {
+            var watch = new StandingWatch(groups.get(group));
             if (storms.get(group).begin(isStormLong) || reseating != null) {
-                stormy.add(groups.get(group));
+                stormy.add(watch);
             } else {
-                StandingWatch.begin(groups.get(group));
+                watch.begin();
             }
         }
         if (reseating != null) {

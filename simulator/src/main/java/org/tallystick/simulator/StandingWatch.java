@@ -1,10 +1,12 @@
 package org.tallystick.simulator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.Machine;
@@ -22,35 +24,54 @@ final class StandingWatch {
     /** On a slower network the jitter alone makes a node miss a heartbeat now and then, and it says so. */
     private static final long STEADY_LATENCY_MICROS = 20 * World.MILLISECOND;
 
+    private static final long GAP_MICROS = 100 * World.MILLISECOND;
+
     /** From the last look before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
-    private static final long GAP_MICROS = 100 * World.MILLISECOND;
+    private record Proposed(Machine leader, int partition, long height, long atMicros) {}
 
     private final SimulatedExchange group;
     private final World world;
     private final Map<Machine, Long> votingSinceMicros = new HashMap<>();
     private final Map<Machine, Long> accusedBy = new HashMap<>();
+    private final List<Proposed> uncertified = new ArrayList<>();
+
+    /** When each leader last had an uncertified proposal from the time of the accidents. Its timeout may outlast the settling. */
+    private final Map<Machine, Long> leftoverSeenAtMicros = new HashMap<>();
+
     private List<Machine> running = List.of();
     private long restartsAndEpochs;
     private long changedAtMicros;
 
-    /** When an honest node last had a slice waiting from the time of the accidents. A timeout may outlast the settling. */
-    private long leftoverSeenAtMicros;
-
-    private StandingWatch(SimulatedExchange group) {
+    /** Make it before the accidents, since it notes what honest leaders propose during them. */
+    StandingWatch(SimulatedExchange group) {
         this.group = group;
         world = group.stage().world();
-        changedAtMicros = world.nowMicros();
+        group.network().tap(this::noteProposal);
     }
 
-    static void begin(SimulatedExchange group) {
-        var watch = new StandingWatch(group);
-        watch.world.repeat(GAP_MICROS, () -> true, watch::look);
-        group.network().tap(watch::onSent);
+    void begin() {
+        changedAtMicros = world.nowMicros();
+        world.repeat(GAP_MICROS, () -> true, this::look);
+        group.network().tap(this::onSent);
+    }
+
+    private void noteProposal(Machine from, PeerMessage message) {
+        if (from.isHonest() && message instanceof Proposal proposal) {
+            for (Proposal.Entry entry : proposal.entries()) {
+                uncertified.add(new Proposed(
+                        from, entry.batch().partition(), entry.batch().height(), world.nowMicros()));
+            }
+        }
     }
 
     private void look() {
+        uncertified.removeIf(
+                batch -> !batch.leader().isRunning() || batch.leader().height(batch.partition()) >= batch.height());
+        uncertified.stream()
+                .filter(batch -> batch.atMicros() <= changedAtMicros)
+                .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
         for (Machine machine : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
                     !machine.is(Standing.CUT_OFF) || !isSettled(), () -> machine + " is cut off");
@@ -58,9 +79,6 @@ final class StandingWatch {
                 Invariant.NO_MEMBER_IS_FRAMED.require(
                         machine.equivocationsOf(other.member()) == 0,
                         () -> machine + " takes " + other + " for an equivocator");
-            }
-            if (machine.longestWaitMicros() > world.nowMicros() - changedAtMicros) {
-                leftoverSeenAtMicros = world.nowMicros();
             }
             if (machine.isVoting()) {
                 votingSinceMicros.putIfAbsent(machine, world.nowMicros());
@@ -83,10 +101,15 @@ final class StandingWatch {
         for (Machine other : newlyAccused == 0 ? List.<Machine>of() : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
                     (newlyAccused >> other.member() & 1) == 0
-                            || world.nowMicros() - leftoverSeenAtMicros <= ACCUSATION_DELAY_MICROS
+                            || hasLeftover(other)
                             || !(hasLongVoted(from) && hasLongVoted(other) && isSettled()),
                     () -> from + " accuses " + other);
         }
+    }
+
+    private boolean hasLeftover(Machine leader) {
+        Long seenAtMicros = leftoverSeenAtMicros.get(leader);
+        return seenAtMicros != null && world.nowMicros() - seenAtMicros <= ACCUSATION_DELAY_MICROS;
     }
 
     private boolean hasLongVoted(Machine machine) {

@@ -230,11 +230,6 @@ public final class Machine {
                 && process.replica().status().abstaining() == 0;
     }
 
-    /** The age of its oldest slice that is next in line, or 0 while it is down. */
-    public long longestWaitMicros() {
-        return process == null ? 0 : process.replica().status().longestWaitMillis() * 1000;
-    }
-
     /** How far a partition is certified on its disk, or 0 while it is down. */
     public long height(int partition) {
         return process == null ? 0 : process.store().height(partition);
