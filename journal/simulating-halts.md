@@ -81,5 +81,5 @@ nothing. With both, and with three times as many proposals changed, 3 of 630 did
 - The check on accusations failed where latencies of up to 150 ms jitter by more than a heartbeat, which is an accident and no lie. It now
   applies up to 20 ms. It also failed just after a change of keys, before the retired node had stopped. That now counts as a stop.
 - It failed once more in 20,000 seeds (13714). An honest leader proposed 3 ms before the storm ended, found no quorum among wrong clocks, lost messages and a restart, and was timed out 9 s later, since timeouts may now outlast the 6 s that the check allowed.
-  That too is an accident and no lie. The check now excuses a leader while a proposal of its own from that time is uncertified. Our first version waited for any old slice, which a lying leader could have kept waiting as cover.
+  That too is an accident and no lie. The check now excuses a leader while a proposal of its own from that time is uncertified, and it is still in that view. Our first version waited for any old slice, which a lying leader could have kept waiting as cover.
 - The imitated scrub read 64 KiB a second, and could not finish a history of large messages. Its step now grows with the history.

@@ -29,7 +29,14 @@ final class StandingWatch {
     /** From the last look before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
-    private record Proposed(Machine leader, int partition, long height, long atMicros) {}
+    private record Proposed(Machine leader, int partition, long view, long height, long atMicros) {
+        /** True once its leader can no longer be timed out for it. */
+        boolean isOver() {
+            return !leader.isRunning()
+                    || leader.height(partition) >= height
+                    || leader.views().getOrDefault(partition, 0L) > view;
+        }
+    }
 
     private final SimulatedExchange group;
     private final World world;
@@ -61,14 +68,17 @@ final class StandingWatch {
         if (from.isHonest() && message instanceof Proposal proposal) {
             for (Proposal.Entry entry : proposal.entries()) {
                 uncertified.add(new Proposed(
-                        from, entry.batch().partition(), entry.batch().height(), world.nowMicros()));
+                        from,
+                        entry.batch().partition(),
+                        entry.view(),
+                        entry.batch().height(),
+                        world.nowMicros()));
             }
         }
     }
 
     private void look() {
-        uncertified.removeIf(
-                batch -> !batch.leader().isRunning() || batch.leader().height(batch.partition()) >= batch.height());
+        uncertified.removeIf(Proposed::isOver);
         uncertified.stream()
                 .filter(batch -> batch.atMicros() <= changedAtMicros)
                 .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
