@@ -114,6 +114,10 @@ final class ProducerState {
      * @param ready fails if the batch must not be sent
      */
     CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<Topic> ready) {
+        if (isOfAnEarlierEpoch(batch)) {
+            return CompletableFuture.failedFuture(
+                    new InvalidProducerEpochException("The producer has gone on to a later epoch."));
+        }
         if (batch.epoch() > latestEpochSeen) {
             hasSeenEpochRise = latestEpochSeen >= 0;
             latestEpochSeen = batch.epoch();
@@ -136,10 +140,15 @@ final class ProducerState {
                 });
     }
 
+    private boolean isOfAnEarlierEpoch(IncomingBatch batch) {
+        return batch.epoch() < Math.max(epoch, latestEpochSeen);
+    }
+
     /** Completes when the next batch may follow, with the future of this one's receipts. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> send(IncomingBatch batch) {
-        if (batch.epoch() < Math.max(epoch, latestEpochSeen)) {
-            throw new InvalidProducerEpochException("The producer has gone on to a later epoch.");
+        if (isOfAnEarlierEpoch(batch)) {
+            // The epoch rose while it waited here. Its producer has renumbered it, and sends it again after this error alone.
+            throw outOfOrder();
         }
         if (batch.epoch() > epoch) {
             return settled.thenCompose(_ -> {
