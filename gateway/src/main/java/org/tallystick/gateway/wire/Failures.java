@@ -1,6 +1,7 @@
 package org.tallystick.gateway.wire;
 
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,6 +35,8 @@ public final class Failures {
             case ApiException known -> known;
             case ClientException known -> errorOf(known.failure()).exception(known.getMessage());
             case ServedElsewhere end -> Errors.NOT_LEADER_OR_FOLLOWER.exception(end.getMessage());
+            // Its threads have ended, and the next gateway can answer the same request.
+            case RejectedExecutionException _ -> Errors.NOT_LEADER_OR_FOLLOWER.exception("This gateway is stopping.");
             case MalformedException malformed -> Errors.INVALID_REQUEST.exception(malformed.getMessage());
             case TimeoutException _ ->
                 Errors.REQUEST_TIMED_OUT.exception("The exchange did not answer in time. It may have no quorum.");
