@@ -147,7 +147,8 @@ final class ProducerState {
     /** Completes when the next batch may follow, with the future of this one's receipts. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> send(IncomingBatch batch) {
         if (isOfAnEarlierEpoch(batch)) {
-            // The epoch rose while it waited here. Its producer has renumbered it, and sends it again after this error alone.
+            // The epoch rose while it waited here. Its producer has renumbered it, and sends it again after this error
+            // alone.
             throw outOfOrder();
         }
         if (batch.epoch() > epoch) {
