@@ -189,6 +189,7 @@ final class Peers {
         if (context.since(updatedAt) > 3 * context.tuning.heartbeatMicros()) {
             awakeSince = context.now;
         }
+        long quorumHeardBefore = quorumHeardAt;
         quorumHeardAt = highest(context.seat.quorum() - 1, peer -> peer.heardAt);
         if (context.since(Math.min(updatedAt, quorumHeardAt)) > context.tuning.heartbeatMicros() * 3 / 2) {
             steadySince = context.now;
@@ -198,7 +199,10 @@ final class Peers {
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
         patience.onRoundTrip(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.roundTripMicros : 0));
-        updateStanding(remembersItsVotes);
+        // The silence that is allowed grows with patience. Only hearing peers again may end a cut-off, and not that.
+        if (standing != Standing.CUT_OFF || quorumHeardAt != quorumHeardBefore) {
+            updateStanding(remembersItsVotes);
+        }
         accusations.review(member -> get(member).roundTripMicros);
         countAccusers();
         long absentBefore = absent;
