@@ -28,3 +28,6 @@ producer's new epoch could start anywhere too, which reordered records of the Ja
 
 **Where runs are kept.** A register for each producer would use a named ID for each. A single value with all runs would be written whole for each new one, and holds about
 15,000. So the value has the newest 200, and the offsets of earlier writes for the rest.
+
+**Two errors that a producer does not retry.** The test with frozen gateways and rising epochs failed in 2 of 8 runs with records missing. In the one that we traced, their sends had failed: a batch whose epoch rose while it waited in the gateway got
+`INVALID_PRODUCER_EPOCH`. It now gets `OUT_OF_ORDER_SEQUENCE_NUMBER`, as it would from a broker that takes requests in turn. Further runs showed that a request under which the gateway stopped got `UNKNOWN_SERVER_ERROR`. That is now retried too, and 21 runs then passed.

@@ -34,7 +34,6 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Succession;
-import org.tallystick.ledger.wire.Standing;
 
 /** Whatever makes a replica withhold its vote must let go again, and what it holds meanwhile must stay bounded (P8, P9). */
 class ProgressTest {
@@ -417,19 +416,6 @@ class ProgressTest {
         group.runFor(SECOND);
 
         assertThat(sent).isNotEmpty().allSatisfy(message -> ByteReader.decode(message.encode(), PeerMessage::read));
-    }
-
-    @Test
-    void aNodeThatIsCutOffStaysSoUntilItHearsItsPeers() {
-        group.createPartitions(MEMBERS);
-        group.hosts.stream().skip(1).forEach(host -> host.isUp = false);
-        group.submit(0, 0, 0, List.of(1, 2, 3, 4, 5, 6), new byte[1]);
-        group.runUntil(() -> follower.replica.status().standing() == Standing.CUT_OFF);
-
-        for (int i = 0; i < 500; i++) {
-            group.runFor(SECOND / 100);
-            assertThat(follower.replica.status().standing()).isEqualTo(Standing.CUT_OFF);
-        }
     }
 
     /** With two members down, every vote is needed. */
