@@ -85,4 +85,4 @@ nothing. With both, and with three times as many proposals changed, 3 of 630 did
 - The imitated scrub read 64 KiB a second, and could not finish a history of large messages. Its step now grows with the history.
 
 A later run of 20,000 seeds found a fault in the system (14172). A node that had lost all its peers said that it was cut off, and 60 ms later that it was current, because the silence that it allows had grown with its patience.
-What it served then was not marked as possibly stale. Now only hearing its peers again ends a cut-off, and that seed passes. Our first story for it also passed without the change, so it has none yet.
+What it served then was not marked as possibly stale. Now only hearing its peers again ends a cut-off, and that seed passes. Our first story for it also passed without the change, so `PeersTest` checks the rule itself, and fails without it.

@@ -1,0 +1,47 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.wire.Standing;
+
+class PeersTest {
+    private final MemoryGroup.Host host = new MemoryGroup(7).hosts.getFirst();
+    private final Context context = new Context(host.seat, Tuning.DEFAULT, 1, 0, host);
+    private final Accusations accusations = new Accusations(context);
+    private final Patience patience = new Patience(context, accusations, false);
+    private final Peers peers = new Peers(context, patience, accusations);
+
+    @Test
+    void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
+        hearAll();
+        assertThat(standingAfter(0)).isEqualTo(Standing.CURRENT);
+        long silence = patience.silenceMicros();
+        assertThat(standingAfter(silence + 1)).isEqualTo(Standing.CUT_OFF);
+
+        patience.onDisksStalled(silence);
+        patience.update();
+        assertThat(peers.others())
+                .as("the silence is now one that it would allow")
+                .allMatch(peer -> peers.isAlive(peer.member));
+        assertThat(standingAfter(1)).isEqualTo(Standing.CUT_OFF);
+
+        hearAll();
+        assertThat(standingAfter(1)).isEqualTo(Standing.CURRENT);
+    }
+
+    /** None of them holds anything that this node lacks. */
+    private void hearAll() {
+        for (Peer peer : peers.others()) {
+            peers.onHeard(peer);
+            peer.head = List.of();
+        }
+    }
+
+    private Standing standingAfter(long micros) {
+        context.now += micros;
+        peers.update(true);
+        return peers.standing();
+    }
+}
