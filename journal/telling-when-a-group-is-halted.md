@@ -39,7 +39,21 @@ tools then say "halted" although some publishes get through. The message gives t
 A halt makes `/ready` fail, because its use is to say that the next member may stop. `/health` stays 200. A node that was cut off was already
 unready, so routing by readiness could never have worked, and [operations.md](../docs/operations.md#the-http-port) now says so.
 
+## A test message, when counting cannot tell
+
+Counting gave one wrong answer. In an idle group with one member out and two liars that sent heartbeats but would not vote, `status` exited 0.
+That is three faults, but the command promises to exit 0 only if a publish would be acknowledged.
+
+| Option | Why not |
+|---|---|
+| Fail whenever a member is out and nothing was certified lately | One stopped node, or one liar, would fail `status` in an idle exchange that works. |
+| Have the nodes sign a nonce | A liar that sends heartbeats signs that too. It is not a vote. |
+| Publish to the governance log | It is kept for ever, so a cron job would use up its member's share. It tests only group 0. |
+| **Publish to a topic of the member's own, and only when fewer than a quorum plus f are well** | Chosen. |
+
+The first table's objection holds for a probe that always runs. This one leaves a sound exchange untouched, and costs a member one topic. Nodes needed no change, and so offer nothing new to abuse.
+Random publisher IDs would have failed the 33rd run in 17 minutes, so an app's runs share an ID for ten minutes.
+
 ## What is left
 
-In an idle group with one member out and two liars that send heartbeats but would not vote, `status` exits 0 until somebody has tried to publish.
-It says that its verdict rests on members' word.
+Liars can vote for the test message and refuse the next publish. The tools other than `status` still go by counting alone.

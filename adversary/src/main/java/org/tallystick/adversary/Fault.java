@@ -45,7 +45,9 @@ public enum Fault {
     /** Fires for each status in which the member says that it votes and that nothing waits. */
     FEIGN_HEALTH,
     /** Fires for each status in which the member says that all is broken, and accuses everybody. */
-    FEIGN_TROUBLE;
+    FEIGN_TROUBLE,
+    /** They send heartbeats, which say that they vote, but no votes. Fires for each envelope kept from a peer. */
+    WITHHOLD_VOTES;
 
     /** The fault that a workload's {@code do} names. */
     public static Fault named(String name) {
@@ -72,7 +74,7 @@ public enum Fault {
         return switch (this) {
             case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, LOSE_PROPOSALS, SLOW_DISK -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
-            case FEIGN_HEALTH, FEIGN_TROUBLE -> true;
+            case FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> true;
         };
     }
 }

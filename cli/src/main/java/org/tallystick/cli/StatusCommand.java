@@ -17,6 +17,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.transport.config.ClientProfile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +37,8 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (TallyClient client = profile.connect()) {
+        ClientProfile app = profile.read();
+        try (TallyClient client = profile.connect(app)) {
             // Only the governance log knows of added groups. If it cannot be read, the founding ones are shown.
             CompletableFuture<Boolean> knowsAllGroups =
                     client.listTopics().handle((list, failure) -> failure == null && !list.possiblyStale());
@@ -70,6 +72,13 @@ final class StatusCommand implements Callable<Integer> {
             if (!knowsAllGroups.join()) {
                 throw new CommandException(
                         "No quorum confirmed the governance log, so there may be groups that were not asked.");
+            }
+            String member = roster.memberName(app.credential().app().member());
+            for (int group = 0; group < roster.groups().size(); group++) {
+                if (!healthOf(roster, group, nodes).needsNoLiar()) {
+                    String topic = TestMessage.publish(client, member, group, profile.timeout());
+                    System.err.println("A test message for group " + group + " was acknowledged, in " + topic + ".");
+                }
             }
             return 0;
         }

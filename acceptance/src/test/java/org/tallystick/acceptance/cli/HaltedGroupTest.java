@@ -95,6 +95,48 @@ class HaltedGroupTest {
     }
 
     @Test
+    void twoLiarsThatWillNotVoteCannotHideThatAnIdleGroupWithAMemberOutIsHalted() throws Exception {
+        try (var exchange = start(7, 1)) {
+            exchange.local().node(6).kill();
+            tally("status").succeeded();
+
+            exchange.begin(Fault.FEIGN_HEALTH, LIARS, 0);
+            try (ActiveFault lie = exchange.begin(Fault.WITHHOLD_VOTES, LIARS, 0)) {
+                tally("status --timeout 8").failedSaying("6 of 7 members can vote", "not acknowledged");
+                publish().failedSaying("not acknowledged");
+                assertThat(lie.fired()).isPositive();
+            }
+        }
+    }
+
+    @Test
+    void statusPublishesOnlyWhileAMemberIsOutAndUsesUpNoBudget() throws Exception {
+        try (var exchange = start(4, 2)) {
+            ExchangeFolder files = exchange.folder();
+            tally("status").succeeded();
+            assertThat(tally("topic list").succeeded().out()).doesNotContain("status");
+
+            exchange.local().node(files.nodeNumber(3, 1)).kill();
+            assertThat(tally("status").succeeded().err()).contains("Group 1: 3 of 4", "was acknowledged");
+            long governanceHeight = exchange.local().awaitCurrent(0).governanceHeight();
+            List<TallyProcess> together =
+                    IntStream.range(0, 4).mapToObj(_ -> start("status")).toList();
+            together.forEach(status -> status.finish().succeeded());
+            for (int run = 0; run < 3; run++) {
+                tally("status").succeeded();
+            }
+
+            assertThat(exchange.local().awaitCurrent(0).governanceHeight()).isEqualTo(governanceHeight);
+            assertThat(tally("topic list").succeeded().out()).containsOnlyOnce(".status-2");
+            assertThat(tally("subscribe customs.status-2 --from-beginning --max 4 --json")
+                            .succeeded()
+                            .out())
+                    .as("later runs go on under an earlier one's publisher ID")
+                    .containsPattern("\"sequence\":[1-9]");
+        }
+    }
+
+    @Test
     void oneHaltedGroupOfTwoFailsTheStatus() throws Exception {
         try (var exchange = start(4, 2)) {
             ExchangeFolder files = exchange.folder();

@@ -77,6 +77,11 @@ public final class PeerLies {
         Switchboard switches = liar.switches();
         overhear(message);
         return switch (message) {
+            case Envelope _
+            when switches.isOn(Fault.WITHHOLD_VOTES) -> {
+                switches.fire(Fault.WITHHOLD_VOTES, 1);
+                yield null;
+            }
             case Proposal proposal when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, proposal);
             case Envelope envelope when switches.isOn(Fault.EQUIVOCATE) -> equivocator.retell(peer, envelope);
             case Heartbeat heartbeat when switches.isOn(Fault.STALE) -> withoutNews(heartbeat);

@@ -71,6 +71,7 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.TAMPER)
                 && !switches.isOn(Fault.STRIP_TAGS)
                 && !switches.isOn(Fault.SMUGGLE)
+                && !switches.isOn(Fault.WITHHOLD_VOTES)
                 && areEmpty(lane);
     }
 

@@ -67,7 +67,7 @@ public final class Judgement {
             case ISOLATE -> Fault.Effect.ISOLATED;
             case SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE ->
                 Fault.Effect.MISBEHAVING;
-            case MUTE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE -> Fault.Effect.MISBEHAVING;
+            case MUTE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> Fault.Effect.MISBEHAVING;
         };
     }
 

@@ -28,10 +28,19 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     }
 
     public boolean isCertifyingWithin(long millis) {
+        return areWell(group.quorum(), millis);
+    }
+
+    /** True if a quorum is left even if any f of those that say that they vote would not. Otherwise only a publish can tell. */
+    public boolean needsNoLiar() {
+        return areWell(group.quorum() + group.maxFaulty(), HALTED_MILLIS);
+    }
+
+    private boolean areWell(int members, long millis) {
         long well = voters().stream()
-                .filter(node -> node.voters() >= group.quorum() && node.longestWaitMillis() < millis)
+                .filter(node -> node.voters() >= members && node.longestWaitMillis() < millis)
                 .count();
-        return well >= group.quorum();
+        return well >= members;
     }
 
     /** The verdict, and what it rests on. */
@@ -40,8 +49,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         String count =
                 voters + " of " + group.size() + " members can vote, and publishing needs " + group.quorum() + ".";
         if (isCertifying()) {
-            boolean needsNoLiar = voters - group.maxFaulty() >= group.quorum();
-            return count + (needsNoLiar ? "" : " If some of them only say so, the next publish will show it.");
+            return count + (needsNoLiar() ? "" : " If some of them only say so, it takes a publish to show it.");
         }
         if (voters < group.quorum()) {
             return "HALTED. " + count;

@@ -53,6 +53,12 @@ class GroupHealthTest {
         assertThat(withSome(1, TROUBLES.getFirst()).describe()).contains("6 of 7", "only say so");
     }
 
+    @Test
+    void anyTroubleAtOneMemberLeavesTheVerdictToAPublish() {
+        assertThat(withSome(0, WELL).needsNoLiar()).isTrue();
+        assertThat(TROUBLES).noneMatch(trouble -> withSome(1, trouble).needsNoLiar());
+    }
+
     private GroupHealth withSome(int count, NodeStatus trouble) {
         var answers = new ArrayList<>(Collections.nCopies(count, trouble));
         answers.addAll(Collections.nCopies(7 - count, WELL));

@@ -1,0 +1,77 @@
+package org.tallystick.cli;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+
+/** An ordinary publish, under the app's own rights and its member's own shares, that shows whether a group certifies. */
+final class TestMessage {
+    private static final Retention RETENTION = new Retention(Duration.ofHours(1).toMillis(), Retention.UNLIMITED);
+
+    /** An app's runs in one such period share a publisher ID, so that no loop can use up its budget of them. */
+    private static final long ID_PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    private TestMessage() {}
+
+    /** Returns the topic's name once the group has acknowledged the message. The first use creates the topic. */
+    static String publish(TallyClient client, String member, int group, Duration timeout) {
+        long expiry = (System.currentTimeMillis() / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
+        Publisher publisher =
+                client.newPublisher(PublisherOptions.DEFAULT.withId(0, expiry).withDeliveryTimeout(timeout));
+        // A topic cannot grow, so an added group takes a new one.
+        int groups = client.roster().groups().size();
+        String name = member + ".status-" + groups;
+        try {
+            Topic topic = foundOrCreated(client, name, Audience.of(member), groups);
+            if (!topic.groups().contains(group)) {
+                throw notAcknowledged(group, name + " has no partition there.");
+            }
+            // With the same bytes as an earlier run's, it could be answered with that run's receipt.
+            byte[] value = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+            publisher
+                    .send(OutgoingMessage.of(name, value)
+                            .withPartition(topic.groups().indexOf(group)))
+                    .join();
+        } catch (CompletionException e) {
+            // Being fenced means that the group has just certified the message of a run that began after this one.
+            if (!is(Failure.FENCED, e)) {
+                throw notAcknowledged(group, String.valueOf(Tally.unwrap(e).getMessage()));
+            }
+        } finally {
+            publisher.abort();
+        }
+        return name;
+    }
+
+    private static Topic foundOrCreated(TallyClient client, String name, Audience own, int groups) {
+        var creation = new CreateTopic(name, groups, RETENTION, false, groups, new Access(own, own));
+        return client.topic(name)
+                .exceptionallyCompose(error -> is(Failure.NO_SUCH_TOPIC, error)
+                        ? client.createTopic(creation).thenApply(TopicCreation::topic)
+                        : CompletableFuture.failedFuture(error))
+                .join();
+    }
+
+    private static boolean is(Failure failure, Throwable error) {
+        return Tally.unwrap(error) instanceof ClientException known && known.failure() == failure;
+    }
+
+    private static CommandException notAcknowledged(int group, String why) {
+        return new CommandException("A test message for group " + group
+                + " was not acknowledged, so nothing shows that publishing works. " + why);
+    }
+}
