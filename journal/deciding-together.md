@@ -24,6 +24,11 @@ carry it and every reader compare it. Retiring the name needs nothing from them.
 a checkpoint now states its retention: the marks that a replica keeps depend on it, and a replica that is catching up can adopt a checkpoint before it
 has the governance height behind it. Looking the retention up would have let such a replica compute other checkpoints than its peers.
 
+**A deleted topic's partitions stay on their owner's account.** They used to leave it, though not their group's, so a liar whose topics a quorum deleted seven times
+had used the group up. Ceasing to count them in the group is not sound. Each keeps about 1.5 KB, one small record makes thousands, and surveys and recoveries list at most 50,000.
+Freeing them is the real cure, and is not built. A replica that drops a partition can no longer bring a lagging peer to the checkpoint that trims it, so the store would have to drop a log by itself.
+The price for now is that an honest member needs a quorum to raise its limit once it has created that many, deleted or not.
+
 **A share for the courier.** A stolen app could use up its member's 20,000 governance records, and with them the room for its own revocation. Apps named
 `authority` now have a share apart.
 

@@ -85,7 +85,7 @@ public final class TopicFounding {
     /** The limit that the topic would break, or null. */
     private static @Nullable String excess(CreateTopic command, String owner, Catalog catalog) {
         boolean isCommon = !command.name().startsWith(owner + ".");
-        Topics.Holdings after = catalog.topicTable().heldBy(owner).plus(1, isCommon, command.partitionCount());
+        Topics.Holdings after = catalog.topicTable().heldBy(owner).plus(isCommon, command.partitionCount());
         int groups = catalog.roster().groups().size();
         for (Limit limit : Limit.values()) {
             long wanted = switch (limit) {
@@ -97,7 +97,8 @@ public final class TopicFounding {
             };
             long allowed = catalog.rules().limit(limit, owner);
             if (wanted > allowed) {
-                return owner + " would exceed its limit '" + limit.label() + "' of " + limit.describe(allowed);
+                return owner + " would exceed its limit '" + limit.label() + "' of " + limit.describe(allowed)
+                        + (limit == Limit.PARTITIONS ? " (those of deleted topics count)" : "");
             }
         }
         return null;

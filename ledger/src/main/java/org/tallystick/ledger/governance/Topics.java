@@ -18,9 +18,13 @@ final class Topics {
     record Holdings(int topics, int commonTopics, long partitions) {
         static final Holdings NONE = new Holdings(0, 0, 0);
 
-        Holdings plus(int sign, boolean isCommon, int partitionCount) {
-            return new Holdings(
-                    topics + sign, commonTopics + (isCommon ? sign : 0), partitions + (long) sign * partitionCount);
+        Holdings plus(boolean isCommon, int partitionCount) {
+            return new Holdings(topics + 1, commonTopics + (isCommon ? 1 : 0), partitions + partitionCount);
+        }
+
+        /** The partitions go on counting, because they still take room in their groups. Its owner could otherwise take everybody's. */
+        Holdings afterDeleting(Topic topic) {
+            return new Holdings(topics - 1, commonTopics - (topic.isCommon() ? 1 : 0), partitions);
         }
     }
 
@@ -61,22 +65,19 @@ final class Topics {
         topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
         nextPartition += topic.partitionCount();
         placements.add(Placement.of(topic), topic.createdAtHeight());
-        count(topic, 1);
+        holdings.put(topic.owner(), heldBy(topic.owner()).plus(topic.isCommon(), topic.partitionCount()));
     }
 
-    /** A deleted topic stays as it is. Its partitions still take room in their groups, but no longer count against its owner. */
+    /** A deleted topic stays as it is. */
     void change(String name, long height, UnaryOperator<Topic> change) {
         TopicHistory history = named(name).orElseThrow();
         if (!history.latest().isDeleted()) {
             history.add(height, change.apply(history.latest()));
-            if (history.latest().isDeleted()) {
-                count(history.latest(), -1);
+            Topic topic = history.latest();
+            if (topic.isDeleted()) {
+                holdings.put(topic.owner(), heldBy(topic.owner()).afterDeleting(topic));
             }
         }
-    }
-
-    private void count(Topic topic, int sign) {
-        holdings.put(topic.owner(), heldBy(topic.owner()).plus(sign, topic.isCommon(), topic.partitionCount()));
     }
 
     Holdings heldBy(String member) {

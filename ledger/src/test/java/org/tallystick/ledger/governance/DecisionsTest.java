@@ -211,6 +211,27 @@ class DecisionsTest {
     }
 
     @Test
+    void aMemberWhoseTopicsAQuorumKeepsDeletingCannotTakeTheOthersRoom() {
+        int share = Catalog.MAX_PARTITIONS_PER_GROUP / NAMES.size();
+        approve(propose(CUSTOMS, new SetLimit(Limit.PARTITIONS, "", share)), 2, 3, 4, 5);
+        for (int round = 0; round < NAMES.size(); round++) {
+            String junk = "port.junk-" + round;
+            if (log(PORT, new CreateTopic(junk, share)).isEmpty()) {
+                approve(propose(CUSTOMS, new DeleteTopic(junk)), 2, 3, 4, 5);
+                assertThat(catalog.topic(junk)).isEmpty();
+            }
+        }
+
+        assertThat(log(BANK, new CreateTopic("bank.payments", share))).isEmpty();
+        assertThat(log(PORT, new CreateTopic("port.more", 1)))
+                .singleElement()
+                .asString()
+                .contains("'partitions'", "deleted topics");
+        approve(propose(CUSTOMS, new SetLimit(Limit.PARTITIONS, "port", share + 1)), 2, 3, 4, 5);
+        assertThat(log(PORT, new CreateTopic("port.more", 1))).isEmpty();
+    }
+
+    @Test
     void aNamespaceIsClosedToOtherMembersPublishersUnlessItsOwnerSaysOtherwise() {
         log(PORT, new CreateTopic("port.by-app", 1));
         propose(PORT, new CreateTopic("port.by-proposal", 1));
