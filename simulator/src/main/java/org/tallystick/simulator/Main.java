@@ -47,6 +47,11 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--trace", description = "Print all that happens. For one seed.")
     private boolean traces;
 
+    @Option(
+            names = "--fingerprints",
+            description = "Print a hash of all that each seed sent, to show that a change of the code changed nothing.")
+    private boolean printsFingerprints;
+
     @Option(names = "--keep-going", description = "Do not stop at the first seed that fails.")
     private boolean keepsGoing;
 
@@ -75,7 +80,11 @@ public final class Main implements Callable<Integer> {
             for (long seed = next.getAndIncrement();
                     seed <= last && (keepsGoing || !scoreboard.hasFailures());
                     seed = next.getAndIncrement()) {
-                scoreboard.add(run(seed));
+                Simulation.Outcome outcome = run(seed);
+                if (printsFingerprints) {
+                    System.out.println("fingerprint %d %016x".formatted(seed, outcome.fingerprint()));
+                }
+                scoreboard.add(outcome);
             }
             return true;
         };

@@ -2,9 +2,9 @@ package org.tallystick.simulator.lie;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
@@ -50,7 +50,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     private final Mutator mutator;
     private final Map<Integer, Inspector> inspectors = new HashMap<>();
     /** One of each kind, so that a rare kind is tried as often as a common one. */
-    private final Map<String, PeerMessage> latestByKind = new TreeMap<>();
+    private final Map<Class<?>, PeerMessage> latestByKind = new LinkedHashMap<>();
 
     private @Nullable PeerMessage lastSaid;
     private @Nullable PeerMessage lastMutant;
@@ -65,7 +65,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
 
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
-        latestByKind.put(message.getClass().getName(), message);
+        latestByKind.put(message.getClass(), message);
         // Only a mutant that all are sent can find a quorum.
         if (!message.equals(lastSaid) || !isSameForAll) {
             lastSaid = message;
@@ -94,7 +94,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     /** A replica that is changing a view is in its rarest states, so that is a good time for a volley. */
     @Override
     public List<PeerMessage> hear(int peer, PeerMessage message) {
-        latestByKind.put(message.getClass().getName(), message);
+        latestByKind.put(message.getClass(), message);
         if (message instanceof Envelope envelope && liar.always(Lie.EXTREME_FIELD)) {
             for (Statement statement : envelope.statements()) {
                 if (statement instanceof Statement.Report report

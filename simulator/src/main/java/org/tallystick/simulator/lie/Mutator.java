@@ -4,10 +4,10 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -68,8 +68,9 @@ final class Mutator {
 
     /** Each is one of the models with one field changed. There are fewer than the tries if some do not decode. */
     <M extends Encodable> List<M> mutants(List<M> models, int tries, Function<ByteReader, M> read) {
-        // Fields are drawn by name, or those in a long list would crowd out the rest.
-        var fields = new TreeMap<String, List<Supplier<Object>>>();
+        // Fields are drawn by name, or those in a long list would crowd out the rest. They keep the order in
+        // which they were met, so that renaming a class changes no seed.
+        var fields = new LinkedHashMap<String, List<Supplier<Object>>>();
         models.forEach(model -> collect("", model, UnaryOperator.identity(), fields));
         List<List<Supplier<Object>>> byName = List.copyOf(fields.values());
         var mutants = new ArrayList<M>();
@@ -200,7 +201,7 @@ final class Mutator {
             int index = i;
             values[i] = reflect(() -> components[index].getAccessor().invoke(record));
             collect(
-                    record.getClass().getSimpleName() + "." + components[i].getName(),
+                    record.getClass().getName() + "." + components[i].getName(),
                     values[i],
                     other -> {
                         @Nullable Object[] changed = values.clone();
