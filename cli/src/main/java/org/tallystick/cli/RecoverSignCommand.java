@@ -124,6 +124,14 @@ final class RecoverSignCommand implements Callable<Integer> {
 
     /** Each member that the plan does without must be named, so that a liar's gap cannot hide an honest member's. */
     private void requireComplete(RecoveryReview review, Roster roster, int signer) {
+        var strayed = new ArrayList<>(review.strayed());
+        strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
+        if (!strayed.isEmpty()) {
+            throw new CommandException(
+                    "Nothing was signed, because the nodes of these hold batches that an earlier"
+                            + " recovery gave up, and could not enact this one: " + Text.memberNames(roster, strayed)
+                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/recovery.md.");
+        }
         if (review.shortcomings().containsKey(signer)) {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
@@ -60,6 +61,9 @@ public interface Effects {
 
     /** A peer says how long its clients wait. The signature is right. */
     default void waitReported(WaitReport report) {}
+
+    /** The replica has taken a later recovery from its peers than the one on its disk. */
+    default void recoveryLearned(RecoveryBases recovery) {}
 
     /** The standing starts as {@link Standing#CATCHING_UP}. */
     void standingChanged(Standing standing);

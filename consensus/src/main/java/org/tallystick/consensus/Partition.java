@@ -177,12 +177,11 @@ final class Partition {
                 && recovery.of(id).isCoveredBy(lock().leaf(), certifiedHeight());
     }
 
-    /** True if the last recovery gave up its certified head. It must never vote again, or it would help that branch to grow. */
+    /** True if a recovery gave up its certified head. It must never vote again, or it would help that branch to grow. */
     boolean holdsLostBatches() {
-        RecoveryBases recovery = context.recovery.enacted();
-        return Succession.recoveryOf(lockView) < recovery.number()
-                && recovery.of(id)
-                        .leavesOut(certifiedHeight(), chain.certified().hash());
+        return context.recovery.enacted().basesAfter(id, lockView).stream()
+                .anyMatch(base ->
+                        base.leavesOut(certifiedHeight(), chain.certified().hash()));
     }
 
     /** The governance log is kept for ever. */

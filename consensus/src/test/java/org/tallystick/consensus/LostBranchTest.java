@@ -1,10 +1,13 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,17 +22,22 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Succession;
 
 /** A recovery has given up certified batches, and members 5 and 6 still hold them. Their certificates are as valid as ever. */
 class LostBranchTest {
     private static final int GOVERNANCE = Catalog.GOVERNANCE_PARTITION;
     private static final long SECOND = 1_000_000;
+
+    private static final RecoveryBases FIRST = new RecoveryBases(1, List.of());
 
     private final MemoryGroup group = new MemoryGroup(7);
     private final List<MemoryGroup.Host> five = group.hosts.subList(0, 5);
@@ -53,6 +61,106 @@ class LostBranchTest {
             assertThat(host.height(GOVERNANCE)).isLessThan(bases.of(GOVERNANCE).height());
             assertThat(host.replica.status().abstaining()).isPositive();
         });
+    }
+
+    /** Its first batch lies below the base, where neither rank nor height shows that it is lost. The liars never vote. */
+    @Test
+    void liarsCannotHoldUpALaterRecoveryByFeedingItToTheEmptyNodes() throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(0);
+        List<CertifiedRange> kept = logOf(3, GOVERNANCE);
+        List<CertifiedRange> none = List.of();
+        RecoveryPlanner planner = plannerWith(2, List.of(none, none, none, none, kept));
+        for (CertifiedRange range : kept) {
+            planner.addSupplied(4, new SuppliedRange(null, range));
+        }
+        RecoveryBases bases = ByteReader.decode(planner.plan().bases().encode(), RecoveryBases::read);
+
+        IntStream.range(0, 3).forEach(member -> restartEmpty(member, bases));
+        IntStream.range(0, 3).forEach(member -> group.hosts.get(5).deliver(member, lockOf(lost.subList(0, 1))));
+        group.runFor(SECOND);
+        // The other two take the recovery from these three.
+        long height = five.getLast().height(GOVERNANCE);
+        group.submit(0, 0, 1, List.of(GOVERNANCE), new CreateTopic("after-both", 1).encode());
+
+        group.runUntil(() -> five.stream().allMatch(host -> host.height(GOVERNANCE) > height));
+        assertThat(logOf(0, GOVERNANCE).getFirst().first().hash())
+                .isEqualTo(kept.getFirst().first().hash());
+    }
+
+    @Test
+    void aThirdRecoveryStillGivesItUp() throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(0);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        RecoveryBases second = plannerWith(2, List.of(kept, kept, kept)).plan().bases();
+
+        RecoveryBases third =
+                plannerWith(3, List.of(kept, kept, kept), _ -> second).plan().bases();
+
+        assertThat(lost).allMatch(range -> third.givesUp(range.certificate().leaf()));
+        assertThat(kept).noneMatch(range -> third.givesUp(range.certificate().leaf()));
+    }
+
+    /** Such a node was fed before it had heard of the first recovery. */
+    @Test
+    void aMemberThatReportsItIsNamedAndMayStillSupplyTheRestAfterReportingFromAnEmptyFolder() throws Exception {
+        List<CertifiedRange> fed = loseAndGoOn(0).subList(0, 1);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        assertThat(plannerWith(2, List.of(kept, kept, kept, fed)).plan().strayed())
+                .containsExactly(3);
+
+        RecoveryPlanner again = plannerWith(2, List.of(List.of()));
+        for (CertifiedRange range : kept) {
+            again.addSupplied(0, new SuppliedRange(null, range));
+        }
+
+        assertThat(again.plan().strayed()).isEmpty();
+        assertThat(again.plan().bases().of(GOVERNANCE))
+                .isEqualTo(RecoveryBases.Base.of(kept.getLast().certificate().leaf()));
+    }
+
+    @Test
+    void liarsCannotPassItOffAsWhatTheFirstRecoveryKept() throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(0);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        List<List<CertifiedRange>> logs = Collections.nCopies(5, kept);
+        var forged = new RecoveryBases(
+                1, List.of(RecoveryBases.Base.of(lost.getLast().certificate().leaf())));
+
+        RecoveryPlanner outvoted = plannerWith(2, logs, member -> member < 2 ? forged : FIRST);
+        RecoveryPlanner disputed =
+                plannerWith(2, logs, member -> member < 2 ? forged : member == 2 ? FIRST : RecoveryBases.NONE);
+
+        assertThat(outvoted.plan().bases().earlier()).containsExactly(FIRST);
+        assertThatThrownBy(disputed::plan)
+                .hasMessageContainingAll("what recovery 1 kept", "[[member-0, member-1], [member-2]]");
+    }
+
+    /** The publisher cannot tell whether the recovery kept its slice, and the liars hold both the slice and its old certificate. */
+    @Test
+    void aSliceThatIsRetriedAcrossTheLossIsLoggedOnce() {
+        byte[] record = new CreateTopic("topic", 1).encode();
+        group.createPartitions(1);
+        List<CertifiedRange> lost = logOf(5, GOVERNANCE);
+        group.runFor(SECOND);
+        group.hosts.forEach(host -> host.isUp = false);
+        IntStream.range(0, 5).forEach(member -> restartEmpty(member, FIRST));
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            IntStream.range(0, 5).forEach(member -> group.hosts.get(5).deliver(member, lockOf(lost)));
+            group.runFor(SECOND);
+            IntStream.range(0, 5).forEach(home -> group.submit(home, 0, 0, List.of(GOVERNANCE), record));
+            group.runFor(SECOND);
+        }
+
+        for (int member = 0; member < 5; member++) {
+            List<CertifiedRange> log = logOf(member, GOVERNANCE);
+            assertThat(log).noneMatch(range -> FIRST.givesUp(range.certificate().leaf()));
+            assertThat(log.stream()
+                            .flatMap(range -> range.batches().stream())
+                            .flatMap(batch -> batch.slices().stream()))
+                    .extracting(Slice::header)
+                    .containsExactly(lost.getFirst().first().slices().getFirst().header());
+        }
     }
 
     @Test
@@ -133,7 +241,7 @@ class LostBranchTest {
         List<CertifiedRange> lost = logOf(5, GOVERNANCE);
         group.runFor(SECOND);
         group.hosts.forEach(host -> host.isUp = false);
-        IntStream.range(0, 5).forEach(member -> restartEmpty(member, new RecoveryBases(1, List.of())));
+        IntStream.range(0, 5).forEach(member -> restartEmpty(member, FIRST));
         group.runFor(SECOND);
         group.submit(0, 0, 0, List.of(GOVERNANCE), new CreateTopic("another", 1).encode());
         group.runUntil(() -> five.stream().allMatch(host -> host.height(GOVERNANCE) == 2));
@@ -146,8 +254,21 @@ class LostBranchTest {
         group.restartFrom(member, new RecoveredState(counter, false, List.of(), List.of(), List.of(), status));
     }
 
-    /** Member i reports the head of log i. */
+    /** Member i reports the head of log i. Only those whose logs have gone on since the first recovery remember it. */
     private RecoveryPlanner plannerWith(int number, List<List<CertifiedRange>> logs) throws InvalidProofException {
+        return plannerWith(
+                number,
+                logs,
+                member -> logs.get(member).stream()
+                                .anyMatch(range -> Succession.recoveryOf(
+                                                range.certificate().leaf().view())
+                                        == 1)
+                        ? FIRST
+                        : RecoveryBases.NONE);
+    }
+
+    private RecoveryPlanner plannerWith(int number, List<List<CertifiedRange>> logs, IntFunction<RecoveryBases> enacted)
+            throws InvalidProofException {
         var planner = new RecoveryPlanner(group.roster, 0, number);
         for (int member = 0; member < logs.size(); member++) {
             List<NodeReport.Claim> claims = logs.get(member).reversed().stream()
@@ -159,7 +280,7 @@ class LostBranchTest {
                     .toList();
             planner.addReport(
                     member,
-                    new NodeReport(0, member, number, 1, claims)
+                    new NodeReport(0, member, number, 1, claims, enacted.apply(member))
                             .signedBy(group.signingKeyOf(member), group.roster.exchange()));
         }
         return planner;

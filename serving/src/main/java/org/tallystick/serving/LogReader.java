@@ -20,6 +20,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
@@ -99,14 +100,14 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query) {
+    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query, @Nullable KeptHead kept) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         long size = latest == null ? 0 : latest.checkpoint().here().height();
         InclusionProof path = query.provenHeight() > 0 && query.provenHeight() <= size
                 ? history.proveHistory(partition, query.provenHeight(), size).orElse(null)
                 : null;
-        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path);
+        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, kept);
     }
 
     /** The publisher's latest slice as {@code Logged}, or {@code Expired} if all its slices are trimmed. */

@@ -77,11 +77,18 @@ final class Queries {
         answerFromLog(
                 query.id(),
                 partition,
-                (log, height) -> new ToClient.HeadProof(query.id(), partition, log.headerAtOrAbove(partition, height)));
+                (log, height) -> new ToClient.HeadProof(
+                        query.id(),
+                        partition,
+                        log.headerAtOrAbove(partition, height),
+                        shard.recovery.keptOf(partition)));
     }
 
     void answer(ToNode.CheckpointQuery query) {
-        answerFromLog(query.id(), query.partition(), (log, _) -> log.latestCheckpoint(query));
+        answerFromLog(
+                query.id(),
+                query.partition(),
+                (log, _) -> log.latestCheckpoint(query, shard.recovery.keptOf(query.partition())));
     }
 
     void answer(ToNode.Fetch fetch) {

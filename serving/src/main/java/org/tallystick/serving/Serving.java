@@ -12,6 +12,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
@@ -95,6 +96,7 @@ public final class Serving {
                     interestShares,
                     threads.size())));
         }
+        recoveryLearned(recovered.recovery().enacted());
     }
 
     /** The shard that runs on the thread with this index. */
@@ -143,6 +145,11 @@ public final class Serving {
     /** See {@link Effects#waitReported}. */
     public void waitReported(WaitReport report) {
         waits.add(report);
+    }
+
+    /** See {@link Effects#recoveryLearned}. */
+    public void recoveryLearned(RecoveryBases recovery) {
+        mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
     }
 
     /** See {@link Effects#standingChanged}. */

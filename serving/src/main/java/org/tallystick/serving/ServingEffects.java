@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.Effects;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -37,6 +38,11 @@ public interface ServingEffects extends Effects {
     @Override
     default void waitReported(WaitReport report) {
         serving().waitReported(report);
+    }
+
+    @Override
+    default void recoveryLearned(RecoveryBases recovery) {
+        serving().recoveryLearned(recovery);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
@@ -47,6 +48,9 @@ public final class Shard {
     Heights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
+
+    /** The replica's thread sets it, and the threads that read the disk use it. */
+    volatile RecoveryBases recovery = RecoveryBases.NONE;
 
     Standing standing = Standing.CATCHING_UP;
     long committedGovernanceHeight;

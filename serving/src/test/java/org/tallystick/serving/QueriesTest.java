@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Problem;
 import org.tallystick.ledger.wire.Refusal;
@@ -59,6 +62,21 @@ class QueriesTest {
                         new ToClient.Located(2, 1, 0),
                         new ToClient.HeadProof(3, 2, null),
                         new ToClient.Failed(4, 9, Problem.UNKNOWN_PARTITION));
+    }
+
+    @Test
+    void headsAndCheckpointsComeWithWhatTheLastRecoveryKept() {
+        var hash = new Digest(1, 2, 3, 4);
+        node.serving.recoveryLearned(new RecoveryBases(3, List.of(new RecoveryBases.Base(1, 0, 7, hash))));
+        client.ask(new ToNode.HeadProofQuery(1, 1));
+        client.ask(new ToNode.CheckpointQuery(2, 1, 0));
+        node.run();
+
+        var kept = new KeptHead(3, 7, hash);
+        assertThat(client.received())
+                .contains(
+                        new ToClient.HeadProof(1, 1, null, kept),
+                        new ToClient.LatestCheckpoint(2, 1, null, null, kept));
     }
 
     @Test

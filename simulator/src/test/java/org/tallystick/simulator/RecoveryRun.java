@@ -49,7 +49,8 @@ final class RecoveryRun {
     /** Puts a report with other claims in place of the liar's own. */
     void falsify(int liar, UnaryOperator<List<NodeReport.Claim>> change) {
         NodeReport real = Objects.requireNonNull(reports.get(liar)).report();
-        var told = new NodeReport(real.group(), liar, number, real.counter(), change.apply(real.claims()));
+        var told =
+                new NodeReport(real.group(), liar, number, real.counter(), change.apply(real.claims()), real.enacted());
         reports.put(
                 liar,
                 told.signedBy(

@@ -225,6 +225,38 @@ class RecoverCommandTest {
                 .doesNotContain("EVIDENCE");
     }
 
+    /** The last two keep the lost batch, as if liars had fed it to them, and are then needed for a quorum. */
+    @Test
+    void aSecondRecoveryIsEnactedByMembersThatWereOnTheLostBranch() throws IOException {
+        backUp(FIVE);
+        publish("doomed").succeeded();
+        LAST_TWO.forEach(
+                member -> assertThat(read(" --only-member " + nameOf(member))).contains("doomed"));
+        LAST_TWO.forEach(member -> exchange.node(member).stop());
+        restore(FIVE);
+        report(1, FIVE);
+        FIVE.forEach(member -> sign(member, without(LAST_TWO)).succeeded());
+        enactAndStart(FIVE);
+        publish("second").succeeded();
+        publish("third").succeeded();
+        THREE.forEach(
+                member -> assertThat(read(" --only-member " + nameOf(member))).contains("third"));
+        exchange.killAll();
+        Files.move(folder.resolve("recovery"), folder.resolve("recovery-1"));
+
+        List<Integer> willing = List.of(0, 1, 2, 5, 6);
+        String others = without(List.of(3, 4));
+        report(2, willing);
+        sign(0, others).failedSaying("an earlier recovery gave up", nameOf(5), nameOf(6), "from an empty one");
+        LAST_TWO.forEach(member -> exchange.node(member).wipe());
+        report(2, LAST_TWO);
+        willing.forEach(member -> sign(member, others).succeeded());
+        enactAndStart(willing);
+
+        publish("fourth").succeeded();
+        assertThat(read(" --only-member " + nameOf(6))).containsExactly("first", "second", "third", "fourth");
+    }
+
     private void rotateKeysOf(int member) throws IOException {
         NodeEntry node = exchange.roster().group(0).node(member);
         tally("keys node --out next.key --peer-address " + node.peerAddress() + " --client-address "

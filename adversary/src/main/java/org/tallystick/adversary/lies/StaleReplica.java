@@ -20,7 +20,7 @@ final class StaleReplica {
     ToClient withoutNews(ToClient truth) {
         return switch (truth) {
             case ToClient.Deliver _ -> null;
-            case ToClient.Fetched(long id, int partition, var _) -> new ToClient.Fetched(id, partition, null);
+            case ToClient.Fetched(long id, int partition, var _, var _) -> new ToClient.Fetched(id, partition, null);
             case ToClient.Heads(long id, var heights) ->
                 new ToClient.Heads(id, heights.stream().map(this::asShownBefore).toList());
             case ToClient.HeadProof(long id, int partition, var _) ->
@@ -45,7 +45,7 @@ final class StaleReplica {
             case ToClient.Deliver(var range) ->
                 remember(new PartitionHeight(range.partition(), range.last().height()));
             case ToClient.Heads heads -> heads.heights().forEach(this::remember);
-            case ToClient.HeadProof(long _, int partition, var proof)
+            case ToClient.HeadProof(long _, int partition, var proof, var _)
             when proof != null -> proofsShown.put(partition, proof);
             default -> {}
         }

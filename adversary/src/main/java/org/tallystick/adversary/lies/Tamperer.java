@@ -66,7 +66,7 @@ final class Tamperer {
                         ? falseTrim(id, range)
                         : new ToClient.Fetched(id, partition, omits ? null : forger.forge(range));
             case ToClient.Trimmed(long id, var proof) -> new ToClient.Trimmed(id, trims.forge(proof));
-            case ToClient.LatestCheckpoint(long id, int partition, var proof, var path)
+            case ToClient.LatestCheckpoint(long id, int partition, var proof, var path, var _)
             when proof != null -> new ToClient.LatestCheckpoint(id, partition, omits ? null : trims.forge(proof), path);
             case ToClient.Logged(var proof, var hashes) ->
                 omits ? null : new ToClient.Logged(forger.misplace(proof), hashes);
@@ -77,7 +77,7 @@ final class Tamperer {
                         partition,
                         omits || proof == null ? null : forger.misplace(proof),
                         omits || expired == null ? null : trims.forge(expired));
-            case ToClient.HeadProof(long id, int partition, var proof)
+            case ToClient.HeadProof(long id, int partition, var proof, var _)
             when proof != null ->
                 omits
                         ? new ToClient.Failed(id, partition, Forger.any(Problem.values()))

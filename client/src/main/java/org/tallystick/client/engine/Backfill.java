@@ -176,6 +176,7 @@ final class Backfill {
             InvalidProofException.check(
                     range.partition() == reading.partition && range.first().height() == request.afterHeight + 1,
                     "the batches do not start where they were asked to");
+            reading.verifyIsKept(range.certificate().leaf());
             context.verifier.verify(range);
             int bytes = range.sizeBytes();
             stripe.fetched.add(new Fetched(range, bytes, link.source()));

@@ -17,6 +17,8 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -62,6 +64,9 @@ final class Cursor {
 
     /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
     private long lastRecovery;
+
+    /** What a recovery kept of the partition, if f + 1 members have said so. */
+    private @Nullable KeptHead kept;
 
     Cursor(Context context, Feed feed, TopicPartition name, int partition, Start start) {
         this.context = context;
@@ -121,8 +126,13 @@ final class Cursor {
                 : new ToNode.Locate(id, partition, nextOffset);
     }
 
-    /** Goes on after a proven head. */
-    void startAt(ChainHead proven) {
+    /** Goes on after a proven head, whose certificate was made after that recovery. */
+    void startAt(ChainHead proven, long recovery) {
+        startAt(proven);
+        lastRecovery = recovery;
+    }
+
+    private void startAt(ChainHead proven) {
         head = proven;
         height = proven.height();
         nextOffset = Math.max(nextOffset, proven.nextOffset());
@@ -132,8 +142,9 @@ final class Cursor {
         startAt(ChainHead.genesis(context.roster.exchange(), partition));
     }
 
-    void startAtLandmark(ChainHead proven) {
-        startAt(proven);
+    void startAtLandmark(ChainHead proven, long recovery, @Nullable KeptHead agreed) {
+        startAt(proven, recovery);
+        kept = agreed;
         origin = Position.after(name, proven);
         resumeAt = origin;
     }
@@ -174,8 +185,27 @@ final class Cursor {
             context.verifier.verify(range);
             throw diverged(Position.after(name, head));
         }
+        verifyIsKept(range.certificate().leaf());
         verifyIsNext(range, server);
         lastRecovery = Math.max(lastRecovery, recovery);
+    }
+
+    /**
+     * Refuses a batch that a recovery is known to have given up. An honest member may hold one, and a later recovery may have brought
+     * it back. So its server is only taken for stale, and the members are asked again.
+     */
+    void verifyIsKept(Leaf certified) throws InvalidProofException {
+        KeptHead known = kept;
+        if (known != null && known.givesUp(certified)) {
+            var again = new ProvenHead(context, partition);
+            Survey.run(context, feed.route, again, answers -> {
+                KeptHead later = again.kept();
+                if (later != null && later.recovery() > known.recovery()) {
+                    kept = later;
+                }
+            });
+            throw InvalidProofException.outdated("it serves batches that recovery " + known.recovery() + " gave up");
+        }
     }
 
     private void verifyIsNext(CertifiedRange range, int server) throws InvalidProofException {
@@ -240,6 +270,7 @@ final class Cursor {
         if (trim.height() <= height) {
             return Optional.empty();
         }
+        verifyIsKept(proof.batch().certificate().leaf());
         long recovery = proof.batch().recovery();
         check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
         if (head != null && recovery > lastRecovery && contradicts(trim, head)) {

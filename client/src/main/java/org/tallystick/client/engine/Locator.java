@@ -29,7 +29,7 @@ final class Locator {
         if (!newest.accept(link.member, answer)) {
             feed.onRefused(cursor, answer);
         } else if (cursor.wantsNothingUpTo(newest.head())) {
-            cursor.startAt(newest.head());
+            cursor.startAt(newest.head(), newest.recovery());
             feed.add(cursor);
         } else {
             link.ask(cursor::locateQuestion, this::onLocated);

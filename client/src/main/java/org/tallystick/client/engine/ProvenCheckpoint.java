@@ -1,5 +1,8 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
@@ -10,6 +13,7 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -18,14 +22,16 @@ final class ProvenCheckpoint implements Survey.Inquiry {
     private final Context context;
     private final int partition;
     private final @Nullable Position saved;
-    private @Nullable CertifiedCheckpoint newest;
-    private @Nullable Extension extension;
+    private final RecoveryWitnesses witnesses;
+    private final List<CertifiedCheckpoint> proofs = new ArrayList<>();
+    private final List<Extension> extensions = new ArrayList<>();
     private int contradictions;
 
     ProvenCheckpoint(Context context, int partition, @Nullable Position saved) {
         this.context = context;
         this.partition = partition;
         this.saved = saved;
+        this.witnesses = new RecoveryWitnesses(context.maxFaulty());
     }
 
     @Override
@@ -36,12 +42,32 @@ final class ProvenCheckpoint implements Survey.Inquiry {
 
     /** The head at the checkpoint's own batch, or genesis. */
     ChainHead head() {
+        CertifiedCheckpoint newest = newest();
         return newest == null
                 ? ChainHead.genesis(context.roster.exchange(), partition)
                 : ChainHead.at(newest.batch().header());
     }
 
+    /** The number of the last recovery before the checkpoint was certified. */
+    long recovery() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null ? 0 : newest.batch().recovery();
+    }
+
+    @Nullable
+    KeptHead kept() {
+        return witnesses.agreed();
+    }
+
+    private @Nullable CertifiedCheckpoint newest() {
+        return proofs.stream()
+                .filter(proof -> !witnesses.disown(proof.batch()))
+                .reduce((one, other) -> other.batch().isLaterThan(one.batch().recovery(), heightOf(one)) ? other : one)
+                .orElse(null);
+    }
+
     ChainHead trimPoint() {
+        CertifiedCheckpoint newest = newest();
         return newest == null ? head() : newest.checkpoint().start().head();
     }
 
@@ -50,23 +76,20 @@ final class ProvenCheckpoint implements Survey.Inquiry {
         if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
             return false;
         }
+        witnesses.hear(reply.kept());
         CertifiedCheckpoint proof = reply.proof();
         if (proof == null) {
             return true;
         }
         InvalidProofException.check(proof.partition() == partition, "the checkpoint is of another partition");
         context.verifier.verify(proof);
-        if (newest == null || proof.batch().isLaterThan(newest.batch().recovery(), heightOf(newest))) {
-            newest = proof;
-        }
+        proofs.add(proof);
         InclusionProof path = reply.path();
-        if (saved != null
-                && path != null
-                && (extension == null || heightOf(proof) > heightOf(extension.checkpoint()))) {
+        if (saved != null && path != null) {
             try {
                 context.verifier.verifyExtends(
                         proof, saved.batch().height(), saved.batch().hash(), path);
-                extension = new Extension(saved, proof, path);
+                extensions.add(new Extension(saved, proof, path));
             } catch (InvalidProofException e) {
                 // Either the path is false or the position is, so this alone convicts nobody.
                 contradictions++;
@@ -83,6 +106,11 @@ final class ProvenCheckpoint implements Survey.Inquiry {
     void conclude(Position position, int answers, CompletableFuture<Extension> result) {
         long height = position.batch().height();
         String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
+        CertifiedCheckpoint newest = newest();
+        Extension extension = extensions.stream()
+                .filter(found -> !witnesses.disown(found.checkpoint().batch()))
+                .max(Comparator.comparingLong(found -> heightOf(found.checkpoint())))
+                .orElse(null);
         if (extension != null) {
             result.complete(extension);
         } else if (contradictions > context.maxFaulty()) {

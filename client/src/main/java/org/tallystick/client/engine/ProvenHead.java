@@ -1,16 +1,21 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** The newest head of one partition that any member asked has proved. */
+/** The newest head of one partition that any member asked has proved, and that no recovery is known to have given up. */
 final class ProvenHead implements Survey.Inquiry {
     private final Context context;
-    private ChainHead head;
-    private long recovery;
+    private final ChainHead known;
+    private final RecoveryWitnesses witnesses;
+    private final List<CertifiedHeader> proofs = new ArrayList<>();
 
     ProvenHead(Context context, int partition) {
         this(context, ChainHead.genesis(context.roster.exchange(), partition));
@@ -19,16 +24,37 @@ final class ProvenHead implements Survey.Inquiry {
     /** Proofs of heads up to {@code known} are not worth checking. */
     ProvenHead(Context context, ChainHead known) {
         this.context = context;
-        this.head = known;
+        this.known = known;
+        this.witnesses = new RecoveryWitnesses(context.maxFaulty());
     }
 
     ChainHead head() {
-        return head;
+        CertifiedHeader newest = newest();
+        return newest == null ? known : ChainHead.at(newest.header());
+    }
+
+    /** The number of the last recovery before the head was certified. */
+    long recovery() {
+        CertifiedHeader newest = newest();
+        return newest == null ? 0 : newest.recovery();
+    }
+
+    @Nullable
+    KeptHead kept() {
+        return witnesses.agreed();
+    }
+
+    private @Nullable CertifiedHeader newest() {
+        return proofs.stream()
+                .filter(proof -> !witnesses.disown(proof))
+                .reduce((one, other) ->
+                        other.isLaterThan(one.recovery(), one.header().height()) ? other : one)
+                .orElse(null);
     }
 
     @Override
     public ToNode question(long id) {
-        return new ToNode.HeadProofQuery(id, head.partition());
+        return new ToNode.HeadProofQuery(id, known.partition());
     }
 
     @Override
@@ -37,13 +63,17 @@ final class ProvenHead implements Survey.Inquiry {
             return false;
         }
         CertifiedHeader proof = reply.proof();
-        if (proof != null && proof.isLaterThan(recovery, head.height())) {
+        // After a recovery a lower head is kept too, because later answers may show that the higher one is lost.
+        if (proof != null
+                && (reply.kept() == null
+                        ? proof.isLaterThan(recovery(), head().height())
+                        : proof.isLaterThan(0, known.height()))) {
             InvalidProofException.check(
-                    proof.header().partition() == head.partition(), "the proof is for another partition");
+                    proof.header().partition() == known.partition(), "the proof is for another partition");
             context.verifier.verify(proof);
-            head = ChainHead.at(proof.header());
-            recovery = proof.recovery();
+            proofs.add(proof);
         }
+        witnesses.hear(reply.kept());
         return true;
     }
 }

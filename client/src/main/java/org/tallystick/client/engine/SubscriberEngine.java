@@ -178,7 +178,11 @@ public final class SubscriberEngine {
             if (cursor.isRetired || cursor.isForbidden) {
                 fixed.complete(null);
             } else if (answers > 0) {
-                cursor.startAtLandmark(isEnd ? end.head() : checkpoint.head());
+                if (isEnd) {
+                    cursor.startAtLandmark(end.head(), end.recovery(), end.kept());
+                } else {
+                    cursor.startAtLandmark(checkpoint.head(), checkpoint.recovery(), checkpoint.kept());
+                }
                 activate(cursor, fixed);
             } else {
                 context.agenda.alarm(() -> findLandmark(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS));

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -34,6 +35,7 @@ import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -66,6 +68,8 @@ final class CertifiedLog {
 
     private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
 
+    private final Map<Integer, KeptHead> kept = new TreeMap<>();
+
     private long view;
 
     CertifiedLog() {
@@ -97,6 +101,24 @@ final class CertifiedLog {
         view = Succession.firstViewOf((int) Succession.recoveryOf(view) + 1, MEMBERS);
         of(partition).subList(keptHeight, of(partition).size()).clear();
         checkpoints.remove(partition);
+        noteKept(partition);
+    }
+
+    /** A further recovery brings back batches that the last one gave up. */
+    void recoverWith(int partition, List<CertifiedRange> found) {
+        recover(partition, of(partition).size());
+        of(partition).addAll(found);
+        noteKept(partition);
+    }
+
+    private void noteKept(int partition) {
+        ChainHead head = headAt(partition, of(partition).size());
+        kept.put(partition, new KeptHead((int) Succession.recoveryOf(view), head.height(), head.hash()));
+    }
+
+    @Nullable
+    KeptHead keptOf(int partition) {
+        return kept.get(partition);
     }
 
     /** One range for each batch. */

@@ -173,7 +173,7 @@ final class ScriptedNode {
                 CertifiedHeader proof = height == 0
                         ? null
                         : CertifiedHeader.of(log.of(query.partition()).get(height - 1), 0);
-                say(new ToClient.HeadProof(query.id(), query.partition(), proof));
+                say(new ToClient.HeadProof(query.id(), query.partition(), proof, log.keptOf(query.partition())));
             } else if (request instanceof ToNode.Locate query) {
                 locate(query.id(), query.partition(), head -> head.nextOffset() <= query.offset());
             } else if (request instanceof ToNode.LocateTime query) {
@@ -211,7 +211,8 @@ final class ScriptedNode {
                     query.id(),
                     query.partition(),
                     proof,
-                    isProvable ? log.proveHistory(query.partition(), query.provenHeight(), size) : null));
+                    isProvable ? log.proveHistory(query.partition(), query.provenHeight(), size) : null,
+                    log.keptOf(query.partition())));
         }
 
         private void answerFetch(ToNode.Fetch fetch) {

@@ -2,9 +2,12 @@ package org.tallystick.consensus.message;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -12,6 +15,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
 
@@ -21,8 +25,13 @@ import org.tallystick.ledger.roster.Succession;
  *
  * @param number 0 if the group has had no recovery
  * @param bases by rising partition
+ * @param earlier the recoveries that the bases descend from, latest first, each without earlier ones of its own. What those gave
+ *     up can lie below a base, where the base alone does not tell it from an ancestor
  */
-public record RecoveryBases(int number, List<Base> bases) implements Encodable {
+public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier) implements Encodable {
+    /** For the last recovery, and again for all earlier ones together, so that a survey fits a frame. */
+    public static final int MAX_BASES = Catalog.MAX_PARTITIONS_PER_GROUP + 1;
+
     public static final RecoveryBases NONE = new RecoveryBases(0, List.of());
 
     public record Base(int partition, long view, long height, Digest batchHash) implements Encodable {
@@ -52,13 +61,45 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
 
     public RecoveryBases {
         bases = List.copyOf(bases);
+        earlier = List.copyOf(earlier);
         require(number >= 0 && number <= RecoveryPlan.MAX_NUMBER, "a recovery's number is out of range");
-        require(bases.size() <= Catalog.MAX_PARTITIONS_PER_GROUP + 1, "a recovery lists too many partitions");
+        require(
+                bases.size() <= MAX_BASES
+                        && earlier.stream().mapToInt(RecoveryBases::weight).sum() <= MAX_BASES,
+                "a recovery lists too many partitions");
+        for (int i = 0; i < earlier.size(); i++) {
+            require(
+                    earlier.get(i).number < (i == 0 ? number : earlier.get(i - 1).number)
+                            && earlier.get(i).earlier.isEmpty(),
+                    "a recovery's earlier ones are out of order");
+        }
         for (int i = 1; i < bases.size(); i++) {
             require(
                     bases.get(i - 1).partition() < bases.get(i).partition(),
                     "a recovery's partitions are out of order");
         }
+    }
+
+    public RecoveryBases(int number, List<Base> bases) {
+        this(number, bases, List.of());
+    }
+
+    /** What it takes up of {@link #MAX_BASES} as an earlier recovery. */
+    public int weight() {
+        return Math.max(1, bases.size());
+    }
+
+    /** The bases of that recovery alone, if it is this one or one of the earlier ones. */
+    public Optional<RecoveryBases> only(long wanted) {
+        return wanted == number
+                ? Optional.of(new RecoveryBases(number, bases))
+                : earlier.stream().filter(other -> other.number == wanted).findFirst();
+    }
+
+    /** What clients are told. Null if the group has had no recovery. */
+    public @Nullable KeptHead keptOf(int partition) {
+        Base base = of(partition);
+        return number == 0 ? null : new KeptHead(number, base.height(), base.batchHash());
     }
 
     public Base of(int partition) {
@@ -73,11 +114,28 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
      * ranks below all that was certified since.
      */
     public boolean givesUp(Leaf leaf) {
-        if (Succession.recoveryOf(leaf.view()) >= number) {
-            return false;
+        return basesAfter(leaf.partition(), leaf.view()).stream()
+                .anyMatch(base ->
+                        leaf.outranks(base.view(), base.height()) || base.leavesOut(leaf.height(), leaf.batchHash()));
+    }
+
+    /**
+     * The bases that a batch of that view must lead to: the last recovery's, then that of the recovery in whose views this base
+     * lies, and so on back to the view. A recovery that is passed over does not count, since a later one has undone it here.
+     */
+    public List<Base> basesAfter(int partition, long view) {
+        long since = Succession.recoveryOf(view);
+        if (number <= since) {
+            return List.of();
         }
-        Base base = of(leaf.partition());
-        return leaf.outranks(base.view(), base.height()) || base.leavesOut(leaf.height(), leaf.batchHash());
+        var line = new ArrayList<>(List.of(of(partition)));
+        for (RecoveryBases other : earlier) {
+            if (other.number > since
+                    && other.number == Succession.recoveryOf(line.getLast().view())) {
+                line.add(other.of(partition));
+            }
+        }
+        return line;
     }
 
     /** True if the view belongs to a later recovery than this. */
@@ -91,11 +149,17 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
     }
 
     public static RecoveryBases read(ByteReader in) {
-        return new RecoveryBases(in.u32(), in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Base::read));
+        return new RecoveryBases(
+                in.u32(),
+                in.list(MAX_BASES, Base::read),
+                in.list(MAX_BASES, rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))));
     }
 
     @Override
     public void write(ByteWriter out) {
         out.u32(number).list(bases);
+        out.list(earlier.stream()
+                .<Encodable>map(other -> rest -> rest.u32(other.number).list(other.bases))
+                .toList());
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -27,14 +28,16 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * A stopped node's signed account of how far each of its partitions has come. It proves all that it claims, and names no view
- * but those in its proofs, so a liar can only leave things out.
+ * A stopped node's signed account of how far each of its partitions has come. It proves every claim, so a liar can only
+ * leave claims out.
  *
  * @param number that of the recovery
  * @param counter above every counter that the node signed before, whether or not its disk remembers them
  * @param claims by rising partition, leaving out the empty ones
+ * @param enacted the last recovery that the node knows. This alone is its bare word
  */
-public record NodeReport(int group, int member, int number, long counter, List<Claim> claims) implements Encodable {
+public record NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted)
+        implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
      * @param lock the lock, with all the batches from the head up to it, or null if it is not above the head
@@ -122,11 +125,16 @@ public record NodeReport(int group, int member, int number, long counter, List<C
 
     static NodeReport read(ByteReader in) {
         return new NodeReport(
-                in.u16(), in.u8(), in.u32(), in.u64(), in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Claim::read));
+                in.u16(),
+                in.u8(),
+                in.u32(),
+                in.u64(),
+                in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Claim::read),
+                RecoveryBases.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u16(group).u8(member).u32(number).i64(counter).list(claims);
+        out.u16(group).u8(member).u32(number).i64(counter).list(claims).put(enacted);
     }
 }

@@ -4,6 +4,7 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,9 +42,14 @@ public final class RecoveryPlanner {
     /**
      * @param losses all of them, of which the plan may list only the first
      * @param unsupplied the members whose reports prove more than the plan keeps
+     * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, and so cannot enact the plan
      */
     public record Outcome(
-            RecoveryPlan plan, RecoveryBases bases, List<RecoveryPlan.Loss> losses, Set<Integer> unsupplied) {}
+            RecoveryPlan plan,
+            RecoveryBases bases,
+            List<RecoveryPlan.Loss> losses,
+            Set<Integer> unsupplied,
+            Set<Integer> strayed) {}
 
     /** One member's verified claim, and how far its supplied batches lead on from the floor. */
     private static final class Holding {
@@ -75,6 +81,7 @@ public final class RecoveryPlanner {
     private final Verifier verifier;
     private final Map<Integer, RecoveryPlan.Reporter> reporters = new TreeMap<>();
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
+    private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
 
     public RecoveryPlanner(Roster roster, int group, int number) {
@@ -105,6 +112,7 @@ public final class RecoveryPlanner {
             verified.add(new Holding(member, claim, claim.verify(verifier, group)));
         }
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
+        enacted.put(member, report.enacted());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.claim.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
@@ -136,11 +144,17 @@ public final class RecoveryPlanner {
                 .orElse(null);
     }
 
-    /** Takes the member's next supplied batches. They count if they continue the floor, or those that it supplied before. */
+    /**
+     * Takes the member's next supplied batches. They count if they continue the floor, or those that it supplied before. Its report
+     * need not claim them, so that a member that had to report from an empty folder can supply what its old one holds.
+     */
     public void addSupplied(int member, SuppliedRange next) throws InvalidProofException {
         next.verify(verifier, group);
         int partition = next.range().partition();
-        List<Holding> all = holdings.getOrDefault(partition, List.of());
+        List<Holding> all = holdings.computeIfAbsent(partition, _ -> new ArrayList<>());
+        if (reporters.containsKey(member) && all.stream().noneMatch(holding -> holding.member == member)) {
+            all.add(new Holding(member, new NodeReport.Claim(partition, null, null), roster.epoch()));
+        }
         for (Holding holding : all) {
             if (holding.member == member) {
                 CertifiedHeader reached = holding.supplied != null ? holding.supplied : floorOf(all);
@@ -163,7 +177,7 @@ public final class RecoveryPlanner {
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
     }
 
-    /** @throws InvalidProofException if the number has been used, so that its views are not new */
+    /** @throws InvalidProofException if the number has been used, so that its views are not new, or an earlier recovery is disputed */
     public Outcome plan() throws InvalidProofException {
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
@@ -197,7 +211,7 @@ public final class RecoveryPlanner {
                 losses.add(new RecoveryPlan.Loss(partition, base.height(), proven.height()));
             }
         }
-        var kept = new RecoveryBases(number, bases);
+        var kept = new RecoveryBases(number, bases, earlierThan(bases));
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -205,7 +219,64 @@ public final class RecoveryPlanner {
                 kept.digest(),
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
-        return new Outcome(plan, kept, losses, unsupplied);
+        return new Outcome(plan, kept, losses, unsupplied, strayedFrom(kept));
+    }
+
+    /** The recoveries in whose views these bases lie, and so on back, as far as any report knows them and there is room. */
+    private List<RecoveryBases> earlierThan(List<RecoveryBases.Base> bases) throws InvalidProofException {
+        var earlier = new ArrayList<RecoveryBases>();
+        var wanted = new TreeSet<Long>();
+        bases.forEach(base -> wanted.add(Succession.recoveryOf(base.view())));
+        int room = RecoveryBases.MAX_BASES;
+        for (Long next = wanted.lower((long) number); next != null && next > 0; next = wanted.lower(next)) {
+            RecoveryBases found = agreedBasesOf(next);
+            if (found != null && found.weight() <= room) {
+                room -= found.weight();
+                earlier.add(found);
+                found.bases().forEach(base -> wanted.add(Succession.recoveryOf(base.view())));
+            }
+        }
+        return earlier;
+    }
+
+    /**
+     * One report's word is enough if no other contradicts it, because a single honest node may be all that remembers. False bases
+     * would make empty nodes refuse the true log, so a dispute takes f + 1 reports to settle.
+     */
+    private @Nullable RecoveryBases agreedBasesOf(long recovery) throws InvalidProofException {
+        var versions = new LinkedHashMap<RecoveryBases, List<String>>();
+        enacted.forEach((member, known) -> known.only(recovery)
+                .ifPresent(version -> versions.computeIfAbsent(version, _ -> new ArrayList<>())
+                        .add(roster.memberName(member))));
+        for (Map.Entry<RecoveryBases, List<String>> version : versions.entrySet()) {
+            if (versions.size() == 1
+                    || version.getValue().size() > roster.group(group).maxFaulty()) {
+                return version.getKey();
+            }
+        }
+        check(
+                versions.isEmpty(),
+                "the reports disagree about what recovery " + recovery
+                        + " kept, so some of them are false. The sides are " + versions.values()
+                        + ". See docs/recovery.md");
+        return null;
+    }
+
+    /** A head above the base is not among these: its member has batches to supply. */
+    private Set<Integer> strayedFrom(RecoveryBases kept) {
+        var strayed = new TreeSet<Integer>();
+        holdings.forEach((partition, all) -> {
+            RecoveryBases.Base base = kept.of(partition);
+            for (Holding holding : all) {
+                CertifiedHeader head = holding.claim.head();
+                if (head != null
+                        && kept.givesUp(head.certificate().leaf())
+                        && !head.certificate().leaf().outranks(base.view(), base.height())) {
+                    strayed.add(holding.member);
+                }
+            }
+        });
+        return strayed;
     }
 
     /**

@@ -91,7 +91,7 @@ public final class StoppedReplica {
                 .map(this::claimOf)
                 .toList();
         journal.appendAndSync(List.of(new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted())));
-        return new NodeReport(seat.groupId(), seat.member(), number, reportCounter, claims)
+        return new NodeReport(seat.groupId(), seat.member(), number, reportCounter, claims, status.enacted())
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
@@ -192,7 +192,11 @@ public final class StoppedReplica {
                     + " this node holds certified batches up to height "
                     + head.header().height()
                     + ", and the recovery keeps only "
-                    + bases.of(stored.partition()).height()
+                    + bases.basesAfter(
+                                    stored.partition(),
+                                    head.certificate().leaf().view())
+                            .getLast()
+                            .height()
                     + ". If nobody has published since, a recovery with a higher number and this node's report saves them."
                     + " Otherwise keep the data folder as their only copy, and start the node with an empty one.");
         }

@@ -19,7 +19,7 @@ public final class InvalidProofException extends Exception {
         return new InvalidProofException(problem, true);
     }
 
-    /** True if it was good under an earlier roster, so that its sender may only be behind. */
+    /** True if it was good under an earlier roster or before a recovery, so that its sender may only be behind. */
     public boolean isOutdated() {
         return isOutdated;
     }

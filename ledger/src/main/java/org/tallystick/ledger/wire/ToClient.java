@@ -17,6 +17,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.WaitReport;
@@ -136,11 +137,23 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    /** The header of a partition's newest batch, or null if the node holds no batch of it. */
-    record HeadProof(long id, int partition, @Nullable CertifiedHeader proof) implements ToClient {
+    /**
+     * @param proof the header of the partition's newest batch, or null if the node holds no batch of it
+     * @param kept null if the node knows of no recovery
+     */
+    record HeadProof(
+            long id,
+            int partition,
+            @Nullable CertifiedHeader proof,
+            @Nullable KeptHead kept) implements ToClient {
+        /** From a node that knows of no recovery. */
+        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) {
+            this(id, partition, proof, null);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(9).i64(id).u32(partition).optional(proof);
+            out.u8(9).i64(id).u32(partition).optional(proof).optional(kept);
         }
     }
 
@@ -178,15 +191,24 @@ public sealed interface ToClient extends Encodable {
      * @param proof null if the partition has no checkpoint yet
      * @param path from the chain hash at the height asked about to the checkpoint's history root; null if none was asked
      *     for, or that height is trimmed or above the checkpoint
+     * @param kept null if the node knows of no recovery
      */
     record LatestCheckpoint(
             long id,
             int partition,
             @Nullable CertifiedCheckpoint proof,
-            @Nullable InclusionProof path) implements ToClient {
+            @Nullable InclusionProof path,
+            @Nullable KeptHead kept)
+            implements ToClient {
+        /** From a node that knows of no recovery. */
+        public LatestCheckpoint(
+                long id, int partition, @Nullable CertifiedCheckpoint proof, @Nullable InclusionProof path) {
+            this(id, partition, proof, path, null);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(14).i64(id).u32(partition).optional(proof).optional(path);
+            out.u8(14).i64(id).u32(partition).optional(proof).optional(path).optional(kept);
         }
     }
 
@@ -248,14 +270,19 @@ public sealed interface ToClient extends Encodable {
             case 6 -> new Deliver(CertifiedRange.read(in));
             case 7 -> new Located(in.i64(), in.u32(), in.u64());
             case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
-            case 9 -> new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read));
+            case 9 ->
+                new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.optional(KeptHead::read));
             case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(Problem.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));
             case 13 -> new Trimmed(in.i64(), CertifiedCheckpoint.read(in));
             case 14 ->
                 new LatestCheckpoint(
-                        in.i64(), in.u32(), in.optional(CertifiedCheckpoint::read), in.optional(InclusionProof::read));
+                        in.i64(),
+                        in.u32(),
+                        in.optional(CertifiedCheckpoint::read),
+                        in.optional(InclusionProof::read),
+                        in.optional(KeptHead::read));
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new Expired(SequenceProof.read(in));
             case 17 -> new Leaving();

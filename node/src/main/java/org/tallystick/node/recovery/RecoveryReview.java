@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.tallystick.consensus.recovery.NodeReport;
@@ -67,6 +68,7 @@ public final class RecoveryReview {
         outcome.unsupplied()
                 .forEach(member -> shortcomings.put(
                         member, "proves batches that it has not supplied" + badSupplies.getOrDefault(member, "")));
+        outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
     }
 
     private static NodeReport ownReport(RecoveryFolder folder, int signer) throws IOException {
@@ -95,6 +97,11 @@ public final class RecoveryReview {
     /** All of them, where the plan may list only the first. */
     public List<RecoveryPlan.Loss> losses() {
         return outcome.losses();
+    }
+
+    /** The members whose nodes are on a branch that an earlier recovery gave up. */
+    public Set<Integer> strayed() {
+        return outcome.strayed();
     }
 
     /** By member, why the plan may lack something that it holds. */
