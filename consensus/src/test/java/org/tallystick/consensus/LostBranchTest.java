@@ -188,8 +188,32 @@ class LostBranchTest {
     void aNodeThatHoldsItSaysNothingInTheNewViews(boolean hearsOfTheRecovery) {
         loseAndGoOn(2);
         MemoryGroup.Host holder = group.hosts.get(5);
+        List<Statement> said = newViewReportsOf(holder);
+        List<Statement> saidOnTheKeptBranch = newViewReportsOf(five.getLast());
+        five.forEach(host -> host.reaches = (to, message) -> to != 5
+                || hearsOfTheRecovery
+                || !(message instanceof Heartbeat heartbeat && heartbeat.survey() != null));
+        holder.isUp = true;
+        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
+        group.runFor(SECOND);
+        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
+
+        // A quorum's asks make any node that may speak report, whatever its own timers and standing are.
+        five.forEach(host -> host.lie(new Statement.AskView(GOVERNANCE, Succession.firstViewOf(1, 7) + 1, true)));
+        group.runFor(SECOND);
+        group.hosts.getFirst().isUp = false;
+        for (int home = 1; home <= 5; home++) {
+            group.submit(home, 0, 1, List.of(GOVERNANCE), new CreateTopic("needs-a-leader", 1).encode());
+        }
+        group.runFor(30 * SECOND);
+
+        assertThat(saidOnTheKeptBranch).isNotEmpty();
+        assertThat(said).isEmpty();
+    }
+
+    private static List<Statement> newViewReportsOf(MemoryGroup.Host host) {
         var said = new ArrayList<Statement>();
-        holder.sends = message -> {
+        host.sends = message -> {
             if (message instanceof Envelope envelope) {
                 envelope.statements().stream()
                         .filter(statement -> statement instanceof Statement.Report report
@@ -199,21 +223,7 @@ class LostBranchTest {
             }
             return true;
         };
-        five.forEach(host -> host.reaches = (to, message) -> to != 5
-                || hearsOfTheRecovery
-                || !(message instanceof Heartbeat heartbeat && heartbeat.survey() != null));
-        holder.isUp = true;
-        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
-        group.runFor(SECOND);
-        group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
-
-        group.hosts.getFirst().isUp = false;
-        for (int home = 1; home <= 5; home++) {
-            group.submit(home, 0, 1, List.of(GOVERNANCE), new CreateTopic("needs-a-leader", 1).encode());
-        }
-        group.runFor(30 * SECOND);
-
-        assertThat(said).isEmpty();
+        return said;
     }
 
     /** The topic's ID will be given out again, and its messages would be read as those of another topic. */

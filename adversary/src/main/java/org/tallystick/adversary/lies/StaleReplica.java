@@ -20,10 +20,10 @@ final class StaleReplica {
     ToClient withoutNews(ToClient truth) {
         return switch (truth) {
             case ToClient.Deliver _ -> null;
-            case ToClient.Fetched(long id, int partition, var _, var _) -> new ToClient.Fetched(id, partition, null);
+            case ToClient.Fetched(long id, int partition, var _) -> new ToClient.Fetched(id, partition, null);
             case ToClient.Heads(long id, var heights) ->
                 new ToClient.Heads(id, heights.stream().map(this::asShownBefore).toList());
-            case ToClient.HeadProof(long id, int partition, var _) ->
+            case ToClient.HeadProof(long id, int partition, var _, var _) ->
                 new ToClient.HeadProof(id, partition, proofsShown.get(partition));
             case ToClient.Located(long id, int partition, long height)
             when height > shown(partition) -> new ToClient.Located(id, partition, 0);
