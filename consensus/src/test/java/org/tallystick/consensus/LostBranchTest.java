@@ -39,6 +39,9 @@ class LostBranchTest {
 
     private static final RecoveryBases FIRST = new RecoveryBases(1, List.of());
 
+    /** Above any that the five reach by themselves. */
+    private static final long NEW_VIEW = Succession.firstViewOf(1, 7) + 100;
+
     private final MemoryGroup group = new MemoryGroup(7);
     private final List<MemoryGroup.Host> five = group.hosts.subList(0, 5);
 
@@ -188,8 +191,8 @@ class LostBranchTest {
     void aNodeThatHoldsItSaysNothingInTheNewViews(boolean hearsOfTheRecovery) {
         loseAndGoOn(2);
         MemoryGroup.Host holder = group.hosts.get(5);
-        List<Statement> said = newViewReportsOf(holder);
-        List<Statement> saidOnTheKeptBranch = newViewReportsOf(five.getLast());
+        List<Statement> said = saidInNewViewsBy(holder);
+        List<Statement> saidOnTheKeptBranch = saidInNewViewsBy(five.getLast());
         five.forEach(host -> host.reaches = (to, message) -> to != 5
                 || hearsOfTheRecovery
                 || !(message instanceof Heartbeat heartbeat && heartbeat.survey() != null));
@@ -199,8 +202,10 @@ class LostBranchTest {
         group.hosts.getFirst().deliver(5, lockOf(logOf(0, GOVERNANCE)));
 
         // A quorum's asks make any node that may speak report, whatever its own timers and standing are.
-        five.forEach(host -> host.lie(new Statement.AskView(GOVERNANCE, Succession.firstViewOf(1, 7) + 1, true)));
-        group.runFor(SECOND);
+        for (long view : List.of(NEW_VIEW, NEW_VIEW + 100)) {
+            five.forEach(host -> host.lie(new Statement.AskView(GOVERNANCE, view, true)));
+            group.runFor(SECOND);
+        }
         group.hosts.getFirst().isUp = false;
         for (int home = 1; home <= 5; home++) {
             group.submit(home, 0, 1, List.of(GOVERNANCE), new CreateTopic("needs-a-leader", 1).encode());
@@ -211,14 +216,17 @@ class LostBranchTest {
         assertThat(said).isEmpty();
     }
 
-    private static List<Statement> newViewReportsOf(MemoryGroup.Host host) {
+    private static List<Statement> saidInNewViewsBy(MemoryGroup.Host host) {
         var said = new ArrayList<Statement>();
         host.sends = message -> {
             if (message instanceof Envelope envelope) {
                 envelope.statements().stream()
-                        .filter(statement -> statement instanceof Statement.Report report
-                                && report.partition() == GOVERNANCE
-                                && report.view() >= 1L << 40)
+                        .filter(statement -> switch (statement) {
+                            case Statement.Report report -> report.partition() == GOVERNANCE && report.view() >= 1L << 40;
+                            // A node that knows of no recovery may join the asks that take it into the first such view.
+                            case Statement.AskView ask -> ask.partition() == GOVERNANCE && ask.view() > NEW_VIEW;
+                            default -> false;
+                        })
                         .forEach(said::add);
             }
             return true;
