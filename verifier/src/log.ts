@@ -7,6 +7,7 @@ import { type Bytes, concat, must, Reader, same, u16, u32 } from "./wire.js";
 export const MOST_RECORD_BYTES = 1_114_112;
 const MOST_RECORDS = 4096;
 const MOST_SLICES = 4096;
+const MOST_RECOVERIES = 1000;
 const MOST_BATCH_BYTES = 2_097_152;
 
 /** A `SliceHeader` with its `Authorship`. */
@@ -177,6 +178,7 @@ export function readCheckpoint(reader: Reader): Checkpoint {
   }
   const placements = reader.u32();
   const placementsRoot = reader.hash();
+  must(reader.u32() <= MOST_RECOVERIES, "a checkpoint's recovery is out of range");
   reader.u64(); // rows are removed up to this expiry
   reader.u64(); // the time that was noted last
   const removed = reader.bytes();

@@ -136,6 +136,7 @@ export class ForgedLog {
       retention(1024n),
       u32(flaws.u32("placements", placements)),
       placementsRoot,
+      u32(flaws.either("recovery", 0, 1, 1000, 1001)),
       removal,
     );
     return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };

@@ -11,7 +11,7 @@ import org.tallystick.ledger.wire.Standing;
 final class Checkpoints {
 
     private static final int LOOKED_AT_PER_TICK = 512;
-    /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long. */
+    /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
     private static final long QUIET_MICROS = 3_000_000;
 
     private static final long SEAL_MICROS = 10_000_000;
@@ -39,10 +39,11 @@ final class Checkpoints {
         this.viewChanges = viewChanges;
     }
 
-    /** True if the governance log calls for a checkpoint, whatever the time: a seal, or one that states new topics. */
+    /** True if the governance log calls for a checkpoint, whatever the time: a seal, or one that states new topics or a recovery. */
     private static boolean isCalledFor(Context context, Partition partition, long governanceHeight) {
         return (!partition.isSealed() && context.epochs.sealHeight() <= governanceHeight)
-                || partition.hasUnstatedPlacements(governanceHeight);
+                || partition.hasUnstatedPlacements(governanceHeight)
+                || partition.hasUnstatedRecovery();
     }
 
     static boolean mayPropose(Context context, Partition partition, long governanceHeight) {
@@ -52,7 +53,8 @@ final class Checkpoints {
                         || chain.sequences().hasEndedRows(governanceHeight))
                 && context.wallMillis >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
-                && context.since(partition.timers.leaderSince) >= partition.timers.backOff(QUIET_MICROS);
+                && (partition.hasUnstatedRecovery()
+                        || context.since(partition.timers.leaderSince) >= partition.timers.backOff(QUIET_MICROS));
     }
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */

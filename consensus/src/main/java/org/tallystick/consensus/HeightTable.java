@@ -2,30 +2,33 @@ package org.tallystick.consensus;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.tallystick.consensus.message.Height;
 
 /**
- * Every partition's certified height, in one array. Peers' heartbeats name more heights than there are messages, and
- * asking each partition would cost several cache misses.
+ * The certified height of every partition that has a batch, in one table. Peers' heartbeats name more heights than there are
+ * messages, and asking each partition would cost several cache misses.
  */
 final class HeightTable {
-    private final BitSet unannounced = new BitSet();
-    private long[] byPartition = new long[0];
+    private final IntHashSet unannounced = new IntHashSet();
+    private final Long2LongHashMap byPartition = new Long2LongHashMap(0);
 
     /** Only for partitions that this node hosts, so that no peer can make the table grow. */
     void set(int partition, long height) {
-        if (partition >= byPartition.length) {
-            byPartition = Arrays.copyOf(byPartition, 2 * partition + 1);
+        if (height > 0) {
+            byPartition.put(partition, height);
+            unannounced.add(partition);
+        } else {
+            byPartition.remove(partition);
+            unannounced.remove(partition);
         }
-        byPartition[partition] = height;
-        unannounced.set(partition, height > 0);
     }
 
     /** Zero for a partition that is not known here. */
     long get(int partition) {
-        return partition < byPartition.length ? byPartition[partition] : 0;
+        return byPartition.get(partition);
     }
 
     boolean hasUnannounced() {
@@ -33,20 +36,23 @@ final class HeightTable {
     }
 
     List<Height> takeUnannounced() {
-        var heights = new ArrayList<Height>(unannounced.cardinality());
-        for (int id = unannounced.nextSetBit(0); id >= 0; id = unannounced.nextSetBit(id + 1)) {
-            heights.add(new Height(id, byPartition[id]));
-        }
+        int[] partitions = new int[unannounced.size()];
+        IntHashSet.IntIterator ids = unannounced.iterator();
+        Arrays.setAll(partitions, _ -> ids.nextValue());
         unannounced.clear();
-        return heights;
+        return heightsOf(partitions);
     }
 
     List<Height> all() {
-        var heights = new ArrayList<Height>();
-        for (int id = 0; id < byPartition.length; id++) {
-            if (byPartition[id] > 0) {
-                heights.add(new Height(id, byPartition[id]));
-            }
+        return heightsOf(byPartition.keySet().stream().mapToInt(Long::intValue).toArray());
+    }
+
+    /** By rising partition. */
+    private List<Height> heightsOf(int[] partitions) {
+        Arrays.sort(partitions);
+        var heights = new ArrayList<Height>(partitions.length);
+        for (int partition : partitions) {
+            heights.add(new Height(partition, get(partition)));
         }
         return heights;
     }

@@ -239,6 +239,7 @@ final class Ordering {
             return Checkpoints.isValid(context, partition, slot.batch, clock, partitions.rights.settledHeight());
         }
         return slot.isAdmitted
+                && !partition.hasUnstatedRecovery()
                 && !(partition.checksSignatures && slot.hasTags)
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()

@@ -38,9 +38,6 @@ final class Partition {
     /** Null for the governance log. */
     final @Nullable TopicHistory topic;
 
-    /** What its checkpoints state. Only the governance log has any. */
-    Placements placements = Placements.NONE;
-
     /** True if its topic has ever been closed to some publisher. It spares the others a look at the topic. */
     boolean isRestricted;
 
@@ -83,6 +80,7 @@ final class Partition {
     boolean hasNewLeader;
 
     private final Context context;
+    private final Catalog catalog;
     private long view;
     private long askedView;
     private int leader;
@@ -110,6 +108,7 @@ final class Partition {
         this.checksSignatures = topic != null && topic.latest().checksSignatures();
         this.isRestricted = topic != null && topic.hasRestrictedPublishers();
         this.context = context;
+        this.catalog = catalog;
         this.id = stored.partition();
         this.createdAt = createdAt;
         ChainHead genesis = ChainHead.genesis(context.seat.roster().exchange(), id);
@@ -258,19 +257,40 @@ final class Partition {
 
     /** True if topics were placed by that governance height that no certified checkpoint states. No receipt can name them yet. */
     boolean hasUnstatedPlacements(long governanceHeight) {
-        return placements.lastGrowthUpTo(governanceHeight) > chain.checkpointedUnder();
+        return placements().lastGrowthUpTo(governanceHeight) > chain.checkpointedUnder();
+    }
+
+    /** What its checkpoints state. Only the governance log has any. */
+    private Placements placements() {
+        return id == Catalog.GOVERNANCE_PARTITION ? catalog.placements() : Placements.NONE;
+    }
+
+    /**
+     * True for the governance log from a recovery until a certified checkpoint states it. The log takes no slice meanwhile,
+     * because a new topic would get the partition IDs of any that the recovery has lost.
+     */
+    boolean hasUnstatedRecovery() {
+        return id == Catalog.GOVERNANCE_PARTITION
+                && catalog.recovery() < context.recovery.enacted().number();
     }
 
     /**
      * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
-     * epoch is due at once, and so is the first after a placement.
+     * epoch is due at once, and so is the first after a placement or a recovery.
      */
     @Nullable
     Checkpoint checkpointAt(long timeMillis, long governanceHeight) {
-        long dueSince =
-                Math.max(context.epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
+        long dueSince = hasUnstatedRecovery()
+                ? Long.MAX_VALUE
+                : Math.max(
+                        context.epochs.beginningAt(governanceHeight),
+                        placements().lastGrowthUpTo(governanceHeight));
         Checkpoint due = chain.checkpointAt(timeMillis, governanceHeight, retentionAt(governanceHeight), dueSince);
-        return due == null ? null : placements.stateIn(due, governanceHeight);
+        return due == null || id != Catalog.GOVERNANCE_PARTITION
+                ? due
+                : placements()
+                        .stateIn(due, governanceHeight)
+                        .afterRecovery(context.recovery.enacted().number());
     }
 
     boolean maySpeak() {

@@ -46,9 +46,6 @@ final class Partitions {
         catalog = new Catalog(context.seat.roster());
         recovered.partitions().forEach(partition -> stored.put(partition.partition(), partition));
         governance = context.seat.ordersGovernance() ? add(Catalog.GOVERNANCE_PARTITION, 0) : null;
-        if (governance != null) {
-            governance.placements = catalog.placements();
-        }
         if (governance != null
                 && recovered.counter() == 0
                 && governance.isStarted()

@@ -81,6 +81,7 @@ final class Proposer {
     private boolean hasRecordsToPropose(Partition partition) {
         return partition.drainedAt != partition.chain.rewinds()
                 && !partition.backlogs.isEmpty()
+                && !partition.hasUnstatedRecovery()
                 && context.diskSpace.takesSlicesFor(partition.id);
     }
 

@@ -108,7 +108,7 @@ class LostBranchTest {
         assertThat(said).isEmpty();
     }
 
-    /** The topic's ID will be given out again, and its messages would be read as those of another topic. */
+    /** Nobody could read those batches, and the plan would not show them as lost. */
     @Test
     void liarsCannotKeepATopicsBatchesWhileTheyWithholdItsCreation() throws Exception {
         group.createPartitions(1);

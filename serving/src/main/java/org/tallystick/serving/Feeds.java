@@ -1,13 +1,13 @@
 package org.tallystick.serving;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
@@ -31,7 +31,7 @@ final class Feeds {
 
     private final long maxRecentBytes;
     private final LinkedHashSet<Announcement> oldestFirst = new LinkedHashSet<>();
-    private @Nullable Feed[] byPartition = new Feed[0];
+    private final Int2ObjectHashMap<Feed> byPartition = new Int2ObjectHashMap<>();
     private long recentBytes;
 
     Feeds(long maxRecentBytes) {
@@ -40,15 +40,7 @@ final class Feeds {
 
     /** The partition must be hosted, which bounds the table. */
     void add(Subscription subscription) {
-        int partition = subscription.partition;
-        if (partition >= byPartition.length) {
-            byPartition = Arrays.copyOf(byPartition, Math.max(partition + 1, 2 * byPartition.length));
-        }
-        Feed feed = byPartition[partition];
-        if (feed == null) {
-            feed = new Feed();
-            byPartition[partition] = feed;
-        }
+        Feed feed = byPartition.computeIfAbsent(subscription.partition, _ -> new Feed());
         subscription.indexInFeed = feed.subscriptions.size();
         feed.subscriptions.add(subscription);
     }
@@ -62,12 +54,12 @@ final class Feeds {
         }
         if (feed.subscriptions.isEmpty()) {
             forgetRecent(feed);
-            byPartition[subscription.partition] = null;
+            byPartition.remove(subscription.partition);
         }
     }
 
     boolean hasSubscribers(int partition) {
-        return partition < byPartition.length && byPartition[partition] != null;
+        return byPartition.containsKey(partition);
     }
 
     /** Only for a partition that has subscribers. */
@@ -141,6 +133,6 @@ final class Feeds {
     }
 
     private Feed existing(int partition) {
-        return Objects.requireNonNull(byPartition[partition]);
+        return Objects.requireNonNull(byPartition.get(partition));
     }
 }

@@ -137,6 +137,7 @@ public final class ReceiptVerifier {
         require(
                 in.u32() == path.size() && Arrays.equals(in.hash(), path.rootAbove(placement)),
                 "the placement is not in the checkpoint");
+        in.u32(); // the last recovery
         in.raw(16); // the times up to which rows are removed
         in.raw(in.u32()); // and which others are
         byte[] checkpointHash = Output.hash(8, in.since(checkpointStart));

@@ -147,6 +147,7 @@ final class ReceiptForge {
                 .raw(new byte[304])
                 .u32(placements)
                 .raw(root(placement))
+                .u32(0)
                 .raw(new byte[16])
                 .u32(1)
                 .u8(5)

@@ -11,7 +11,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
 
@@ -52,7 +51,7 @@ public record RecoveryBases(int number, List<Base> bases) implements Encodable {
 
     public RecoveryBases {
         bases = List.copyOf(bases);
-        require(number >= 0 && number <= RecoveryPlan.MAX_NUMBER, "a recovery's number is out of range");
+        require(number >= 0 && number <= Succession.MAX_RECOVERY, "a recovery's number is out of range");
         require(bases.size() <= Catalog.MAX_PARTITIONS_PER_GROUP + 1, "a recovery lists too many partitions");
         for (int i = 1; i < bases.size(); i++) {
             require(

@@ -211,8 +211,8 @@ public final class RecoveryPlanner {
     /**
      * The highest lock or certificate whose batches an honest node holds or will be given.
      *
-     * @param governanceHeight what is kept of the governance log. A batch that was judged under more may be of a topic whose
-     *     creation is lost, and would be read as part of the next topic to get that partition ID
+     * @param governanceHeight what is kept of the governance log. A batch that was judged under more rests on decisions
+     *     that are lost, and may be of a topic that no longer exists
      */
     private Leaf baseOf(int partition, List<Holding> all, long governanceHeight) {
         CertifiedHeader floorProof = floorOf(all);

@@ -14,6 +14,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -66,6 +67,10 @@ public final class Catalog {
         head = batch.head();
         changedAtHead.clear();
         shares.charge(batch.slices());
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
+            topics.followRecovery(checkpoint.recovery());
+        }
         int firstNew = topics.nextPartition();
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
@@ -183,6 +188,11 @@ public final class Catalog {
         return revocations;
     }
 
+    /** The number of group 0's last recovery that a checkpoint has stated, or 0. */
+    public int recovery() {
+        return topics.recovery();
+    }
+
     public RecoveryLog recoveries() {
         return recoveries;
     }
@@ -221,7 +231,7 @@ public final class Catalog {
         return topics.named(name).map(TopicHistory::latest);
     }
 
-    /** Empty for the governance log, and for a partition not created yet. The topic may have been deleted. */
+    /** Empty for the governance log, and for an ID that no topic has. The topic may have been deleted. */
     public Optional<Topic> topicOf(int partition) {
         return historyOf(partition).map(TopicHistory::latest);
     }

@@ -2,6 +2,7 @@ package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ public final class Placements {
     private record Head(int size, Digest root) {}
 
     private final List<Placement> leaves = new ArrayList<>();
+    private final NavigableMap<Integer, Integer> indexByFirstPartition = new TreeMap<>();
     private final Accumulator tree = new Accumulator();
 
     /** For each governance height that added to the tree, and for height 0. */
@@ -39,6 +41,7 @@ public final class Placements {
     }
 
     void add(Placement placement, long height) {
+        indexByFirstPartition.put(placement.firstPartition(), leaves.size());
         leaves.add(placement);
         tree.append(MerkleTree.leafHash(placement));
         heads.put(height, new Head(leaves.size(), tree.root()));
@@ -72,13 +75,12 @@ public final class Placements {
 
     /** True if a checkpoint of that epoch or a later one has been {@linkplain #learn learned} that states the partition's placement. */
     public boolean canProve(int partition, int sinceEpoch) {
-        if (latest == null || latest.checkpoint().placements() == 0) {
-            return false;
-        }
-        Placement last = leaves.get(latest.checkpoint().placements() - 1);
-        return latest.batch().header().epoch() >= sinceEpoch
-                && partition > Catalog.GOVERNANCE_PARTITION
-                && partition < last.firstPartition() + last.partitionCount();
+        Map.Entry<Integer, Integer> nearest = indexByFirstPartition.floorEntry(partition);
+        return latest != null
+                && latest.batch().header().epoch() >= sinceEpoch
+                && nearest != null
+                && nearest.getValue() < latest.checkpoint().placements()
+                && leaves.get(nearest.getValue()).covers(partition);
     }
 
     /** It hashes all the placements, so keep the result. */
@@ -86,10 +88,7 @@ public final class Placements {
         if (latest == null || !canProve(partition, 0)) {
             return Optional.empty();
         }
-        int index = 0;
-        while (!leaves.get(index).covers(partition)) {
-            index++;
-        }
+        int index = indexByFirstPartition.floorEntry(partition).getValue();
         InclusionProof path = InclusionProof.of(
                 index,
                 latest.checkpoint().placements(),

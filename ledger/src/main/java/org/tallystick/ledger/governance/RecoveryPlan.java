@@ -12,6 +12,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Succession;
 
 /**
  * What the authorities sign to restart a group in which more than f nodes have forgotten their votes. See docs/recovery.md.
@@ -24,7 +25,6 @@ import org.tallystick.ledger.roster.Roster;
 public record RecoveryPlan(
         int group, int number, List<Reporter> reporters, Digest bases, int lossCount, List<Loss> losses)
         implements Encodable {
-    public static final int MAX_NUMBER = 1_000_000;
     public static final int MAX_LISTED_LOSSES = 128;
 
     /** @param counter tells this report from any other that the node has made */
@@ -62,7 +62,7 @@ public record RecoveryPlan(
     }
 
     public static void requireNumber(int number) {
-        require(number >= 1 && number <= MAX_NUMBER, "a recovery's number must be 1 to 1,000,000");
+        require(number >= 1 && number <= Succession.MAX_RECOVERY, "a recovery's number must be 1 to 1,000");
     }
 
     public Optional<Reporter> reporter(int member) {

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.tallystick.ledger.log.Retention;
 
 /**
- * A named run of partitions. A partition's ID is unique in the exchange and never reused.
+ * A named run of partitions. A partition's ID is unique in the exchange and never reused, not even if a recovery loses the topic.
  *
  * @param groups those that host it, which take its partitions in turn
  * @param createdAtHeight the height of the governance batch that created it

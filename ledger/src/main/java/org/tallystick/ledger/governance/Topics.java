@@ -24,18 +24,36 @@ final class Topics {
         }
     }
 
+    /**
+     * Topics that are created after recovery k take the IDs from k times this on. A recovery may have lost topics without a
+     * trace, and the proofs of their placements stay valid, so their IDs must never be another topic's.
+     */
+    static final int IDS_PER_RECOVERY = 2_000_000;
+
     private final Map<String, TopicHistory> byName = new HashMap<>();
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new TreeMap<>();
     private final Map<String, Holdings> holdings = new HashMap<>();
     final Placements placements = new Placements();
     private int[] partitionsByGroup = {};
     private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
+    private int recovery;
+
+    int recovery() {
+        return recovery;
+    }
+
+    void followRecovery(int number) {
+        if (number > recovery) {
+            recovery = number;
+            nextPartition = number * IDS_PER_RECOVERY + 1;
+        }
+    }
 
     void setGroupCount(int groups) {
         partitionsByGroup = Arrays.copyOf(partitionsByGroup, groups);
     }
 
-    /** The topic that the command would make now, or empty if no group has room for it. */
+    /** The topic that the command would make now, or empty if there is no room for it in the groups or among the IDs. */
     Optional<Topic> place(CreateTopic command, String owner, long height) {
         List<Integer> groups = emptiestGroups(Math.min(command.spread(), command.partitionCount()));
         var topic = new Topic(
@@ -49,7 +67,9 @@ final class Topics {
                 owner,
                 command.accessFor(owner),
                 false);
-        return groups.stream().anyMatch(group -> partitionsWith(topic, group) > Catalog.MAX_PARTITIONS_PER_GROUP)
+        return nextPartition - 1 + command.partitionCount() > (recovery + 1) * IDS_PER_RECOVERY
+                        || groups.stream()
+                                .anyMatch(group -> partitionsWith(topic, group) > Catalog.MAX_PARTITIONS_PER_GROUP)
                 ? Optional.empty()
                 : Optional.of(topic);
     }
@@ -88,9 +108,10 @@ final class Topics {
     }
 
     Optional<TopicHistory> of(int partition) {
-        return partition < nextPartition
-                ? Optional.ofNullable(byFirstPartition.floorEntry(partition)).map(Map.Entry::getValue)
-                : Optional.empty();
+        return Optional.ofNullable(byFirstPartition.floorEntry(partition))
+                .filter(nearest -> partition - nearest.getKey()
+                        < nearest.getValue().latest().partitionCount())
+                .map(Map.Entry::getValue);
     }
 
     int nextPartition() {

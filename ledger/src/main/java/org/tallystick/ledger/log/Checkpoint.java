@@ -1,11 +1,14 @@
 package org.tallystick.ledger.log;
 
+import static org.tallystick.ledger.codec.MalformedException.require;
+
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.roster.Succession;
 
 /**
  * What a batch holds in place of slices. It takes a height but no offset.
@@ -14,13 +17,24 @@ import org.tallystick.ledger.crypto.Sha256;
  * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
  * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  * @param placementsRoot of the tree of all {@code placements} at the batch's governance height. Only the governance log's checkpoints state any
+ * @param recovery the number of group 0's last recovery, or 0. Only the governance log's checkpoints state it
  */
 public record Checkpoint(
-        Snapshot here, Snapshot start, Retention retention, int placements, Digest placementsRoot, RowRemoval removal)
+        Snapshot here,
+        Snapshot start,
+        Retention retention,
+        int placements,
+        Digest placementsRoot,
+        int recovery,
+        RowRemoval removal)
         implements Encodable {
-    /** One that states no placements. */
+    public Checkpoint {
+        require(recovery >= 0 && recovery <= Succession.MAX_RECOVERY, "a checkpoint's recovery is out of range");
+    }
+
+    /** One that states no placements and no recovery. */
     public Checkpoint(Snapshot here, Snapshot start, Retention retention, RowRemoval removal) {
-        this(here, start, retention, 0, Accumulator.EMPTY_ROOT, removal);
+        this(here, start, retention, 0, Accumulator.EMPTY_ROOT, 0, removal);
     }
 
     /** One that also removes no row. */
@@ -30,7 +44,12 @@ public record Checkpoint(
 
     /** The same, stating a tree of placements. */
     public Checkpoint stating(int count, Digest root) {
-        return new Checkpoint(here, start, retention, count, root, removal);
+        return new Checkpoint(here, start, retention, count, root, recovery, removal);
+    }
+
+    /** The same, stating that recovery. */
+    public Checkpoint afterRecovery(int number) {
+        return new Checkpoint(here, start, retention, placements, placementsRoot, number, removal);
     }
 
     /** Stands in the batch's header where the root of its slices would. */
@@ -45,6 +64,7 @@ public record Checkpoint(
                 Retention.read(in),
                 in.u32(),
                 Digest.read(in),
+                in.u32(),
                 RowRemoval.read(in));
     }
 
@@ -55,6 +75,7 @@ public record Checkpoint(
                 .put(retention)
                 .u32(placements)
                 .put(placementsRoot)
+                .u32(recovery)
                 .put(removal);
     }
 }

@@ -2,6 +2,9 @@ package org.tallystick.ledger.roster;
 
 /** Who leads a partition in a view. Each partition has its own order, so a failed member's load spreads over all. */
 public final class Succession {
+    /** The highest number that a recovery can have. Each number owns a range of views, and one of partition IDs. */
+    public static final int MAX_RECOVERY = 1_000;
+
     /** Each recovery has its own 2^40 views. Honest members ask for a few views at a time, so they never use them up. */
     private static final int VIEW_BITS_PER_RECOVERY = 40;
 
