@@ -7,6 +7,7 @@ import java.util.List;
 import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
@@ -82,7 +83,9 @@ final class RecoverCommand {
         System.out.println("Start the node. Once publishing has resumed, one member runs `tally recover record`.");
     }
 
-    @Command(description = "4. Any one member, once publishing has resumed: put the recovery in the governance log.")
+    @Command(
+            description =
+                    "4. Any one member, once publishing has resumed: put the recovery's plan in the governance log.")
     void record(
             @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder, @Mixin GovernanceOptions governance)
             throws IOException {
@@ -102,22 +105,39 @@ final class RecoverCommand {
 
     @Command(description = "Show the recoveries in the governance log, who was missing from each, and what was lost.")
     void list(@Mixin GovernanceOptions governance) {
-        List<String> lines = governance.read(catalog -> catalog.recoveries().all().stream()
-                .flatMap(recovery -> describe(recovery, catalog).stream())
-                .toList());
+        List<String> lines = governance.read(RecoverCommand::describeAll);
         System.out.println(lines.isEmpty() ? "The governance log holds no recovery." : String.join("\n", lines));
+    }
+
+    private static List<String> describeAll(Catalog catalog) {
+        List<ApprovedRecovery> all = catalog.recoveries().all();
+        var lines = new ArrayList<String>();
+        all.forEach(recovery -> lines.addAll(describe(recovery, catalog)));
+        if (catalog.recovery() > 0
+                && all.stream()
+                        .map(ApprovedRecovery::plan)
+                        .noneMatch(plan -> plan.group() == GroupTree.ROOT && plan.number() == catalog.recovery())) {
+            lines.add("Recovery " + catalog.recovery()
+                    + " of group 0. Its plan has not been recorded: run `tally recover record`.");
+        }
+        return lines;
     }
 
     private static List<String> describe(ApprovedRecovery recovery, Catalog catalog) {
         RecoveryPlan plan = recovery.plan();
-        Roster roster = catalog.roster();
+        Roster whenLogged = catalog.roster().asOf(catalog.recoveries().epochWhenLogged(plan));
+        Roster roster = whenLogged.asOf(recovery.signedIn(whenLogged).orElseThrow());
         List<Integer> signers = recovery.approvals().stream()
                 .map(ApprovedRecovery.Approval::member)
                 .toList();
         List<Integer> missing = plan.missingIn(roster);
         var lines = new ArrayList<>(List.of(
                 "Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint(),
-                "  Signed by: " + Text.memberNames(roster, signers),
+                "  Signed by: " + Text.memberNames(roster, signers)
+                        + (roster.epoch() == whenLogged.epoch()
+                                ? ""
+                                : ", with the keys of epoch " + roster.epoch()
+                                        + ", not all of which were still in use when it was recorded"),
                 "  Missing reports: " + (missing.isEmpty() ? "none" : Text.memberNames(roster, missing)),
                 "  Partitions with a loss: " + plan.lossCount()));
         for (RecoveryPlan.Loss loss : plan.losses()) {

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
@@ -17,6 +19,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.recovery.RecoveryReview;
 import org.tallystick.transport.config.CharterFile;
+import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,6 +65,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
         var review = new RecoveryReview(folder, group -> withGroup(roster, group), signer, receipts(roster));
+        review.receiptsLeftOut().forEach(RecoverSignCommand::leaveOut);
         show(review, roster);
         requireComplete(review, roster, signer);
         if (checksOnly) {
@@ -82,26 +86,33 @@ final class RecoverSignCommand implements Callable<Integer> {
             return roster;
         }
         if (charters == null) {
-            throw new CommandException(
-                    "Nothing was signed. Group " + group + " is not a founding one, so pass --charters DIR.");
+            throw new ConfigException("That is not a founding one, so pass --charters DIR.");
         }
         return CharterFile.addTo(roster, charters, group);
     }
 
-    private List<CertifiedHeader> receipts(Roster roster) throws IOException {
-        var proofs = new ArrayList<CertifiedHeader>();
+    private Map<Path, CertifiedHeader> receipts(Roster roster) throws IOException {
+        var proofs = new TreeMap<Path, CertifiedHeader>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.receipt")) {
             for (Path file : files) {
                 try {
-                    proofs.add(Receipt.verified(Files.readAllBytes(file), roster)
-                            .proof()
-                            .batch());
+                    InvalidProofException.check(Files.isRegularFile(file), "it is not a file");
+                    proofs.put(
+                            file,
+                            Receipt.verified(Files.readAllBytes(file), roster)
+                                    .proof()
+                                    .batch());
                 } catch (InvalidProofException e) {
-                    System.err.println(Text.printable(file + " is left out, because " + e.getMessage() + "."));
+                    leaveOut(file, String.valueOf(e.getMessage()));
                 }
             }
         }
         return proofs;
+    }
+
+    /** A receipt can only show a loss, so a bad one is no reason to refuse. */
+    private static void leaveOut(Path receipt, String reason) {
+        System.err.println(Text.printable(receipt + " is left out, because " + reason + "."));
     }
 
     private static void show(RecoveryReview review, Roster roster) {

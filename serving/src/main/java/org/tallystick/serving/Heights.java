@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.tallystick.ledger.governance.Topic;
@@ -20,7 +21,6 @@ final class Heights {
         return Math.max(0, byPartition.get(partition));
     }
 
-    /** For a hosted partition. */
     boolean checksSignatures(int partition) {
         return checkingSignatures.contains(partition);
     }
@@ -28,7 +28,7 @@ final class Heights {
     void add(Topic topic, int group) {
         topic.partitionsIn(group).forEach(partition -> raise(partition, 0));
         if (topic.checksSignatures()) {
-            topic.partitionsIn(group).forEach(checkingSignatures::add);
+            IntStream.range(0, topic.partitionCount()).map(topic::partitionId).forEach(checkingSignatures::add);
         }
     }
 

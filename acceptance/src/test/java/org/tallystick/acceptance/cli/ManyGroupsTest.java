@@ -110,6 +110,7 @@ class ManyGroupsTest {
         addAGroup();
         assertThat(create("late").groups()).containsExactly(2);
         publishAndRead("late");
+        Receipt ofAnotherGroup = publishAndRead("in-group-1");
         added.forEach(TallyProcess::stop);
         Files.move(folder.resolve("data-0"), folder.resolve("lost-0"));
         Files.move(folder.resolve("data-1"), folder.resolve("lost-1"));
@@ -117,11 +118,14 @@ class ManyGroupsTest {
         for (int member = 0; member < MEMBERS; member++) {
             tally("recover report --number 1 " + member + ".json recovery").succeeded();
         }
+        Files.write(folder.resolve("recovery/stray.receipt"), ofAnotherGroup.encode());
         String sign = "recover sign recovery --roster exchange/roster.json --authority ";
         tally(sign + exchange.folder().authorityFile(0)).failedSaying("pass --charters");
         for (int member = 1; member < MEMBERS; member++) {
-            tally(sign + exchange.folder().authorityFile(member) + " --charters charters")
-                    .succeeded();
+            assertThat(tally(sign + exchange.folder().authorityFile(member) + " --charters charters")
+                            .succeeded()
+                            .err())
+                    .contains("stray.receipt is left out", "of group 1");
         }
         for (int member = 0; member < MEMBERS; member++) {
             tally("recover enact " + member + ".json recovery").succeeded();

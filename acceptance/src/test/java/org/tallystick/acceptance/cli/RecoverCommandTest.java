@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,16 +19,22 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.checker.receipt.ReceiptVerifier;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.Launch;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.recovery.RecoveryFolder;
+import org.tallystick.node.recovery.RecoveryReview;
+import org.tallystick.transport.config.CharterFile;
 
 /** Recovery beyond f as docs/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
 @Timeout(900)
@@ -88,7 +95,8 @@ class RecoverCommandTest {
         publish("third").succeeded();
         assertThat(read(" --only-member " + nameOf(0))).containsSubsequence("first", "second", "third");
         awaitVoting(ALL);
-        assertThat(tally("recover list").succeeded().out()).contains("no recovery");
+        assertThat(tally("recover list").succeeded().out())
+                .contains("Recovery 1 of group 0", "plan has not been recorded");
         assertThat(tally("status").succeeded().err()).contains("not in the governance log");
         record().succeeded();
         record().succeeded();
@@ -225,6 +233,108 @@ class RecoverCommandTest {
                 .doesNotContain("EVIDENCE");
     }
 
+    @Test
+    void aTopicThatIsCreatedAfterALossOfGovernanceCannotPassForTheLostOne() throws Exception {
+        backUp(FIVE);
+        Receipt lost = createAndPublishTo("sandbox");
+        LAST_TWO.forEach(member -> tally("subscribe sandbox --from-beginning --max 1 --only-member " + nameOf(member))
+                .succeeded());
+        LAST_TWO.forEach(member -> exchange.node(member).stop());
+        restore(FIVE);
+        // The last number gives the highest partition IDs.
+        report(Succession.MAX_RECOVERY, FIVE);
+        FIVE.forEach(member -> sign(member, without(LAST_TWO)).succeeded());
+        enactAndStart(FIVE);
+
+        Receipt real = createAndPublishTo("production");
+
+        assertThat(Receipt.verified(real.encode(), exchange.roster()).topic()).isEqualTo("production");
+        assertThat(new ReceiptVerifier(exchange.folder().rosterFile())
+                        .verify(real.encode())
+                        .topic())
+                .isEqualTo("production");
+        for (Receipt mixed : List.of(withTopicOf(lost, real), withTopicOf(real, lost))) {
+            assertThatThrownBy(() -> Receipt.verified(mixed.encode(), exchange.roster()))
+                    .hasMessageContaining("not in the topic");
+        }
+        exchange.killAll();
+        start(ALL);
+        FIVE.forEach(exchange::awaitCurrent);
+        assertThat(tally("subscribe production --from-beginning --max 1")
+                        .succeeded()
+                        .lines())
+                .containsExactly("note");
+        // The last two still show the head of the lost governance log, which is higher than the base.
+        record().succeeded();
+    }
+
+    @Test
+    void aRecoveryCanBeRecordedAfterASignersAuthorityKeyHasChanged() throws IOException {
+        exchange.killAll();
+        report(1, ALL);
+        FIVE.forEach(member -> sign(member, "").succeeded());
+        enactAndStart(ALL);
+        tally("keys authority --out second.key").succeeded();
+        agreeTo("propose authority second.key");
+
+        record().succeeded();
+
+        assertThat(tally("recover list").succeeded().out())
+                .containsOnlyOnce("Recovery 1 of group 0")
+                .contains("Signed by: " + nameOf(0), "keys of epoch 0");
+    }
+
+    @Test
+    void everyDamagedFileIsNamed() throws IOException {
+        exchange.killAll();
+        report(1, ALL);
+        FIVE.forEach(member -> sign(member, "").succeeded());
+        Path recovery = folder.resolve("recovery");
+
+        for (int member : List.of(0, 1)) {
+            DamagedFiles.assertEachIsNamed(recovery.resolve(nameOf(member) + ".report"), () -> {
+                var review = new RecoveryReview(
+                        recovery, group -> CharterFile.addTo(exchange.roster(), folder, group), 0, Map.of());
+                return review.shortcomings().toString();
+            });
+        }
+        DamagedFiles.assertEachIsNamed(
+                recovery.resolve(nameOf(4) + ".approval"),
+                () -> new RecoveryFolder(recovery, exchange.roster())
+                        .approvedRecovery()
+                        .toString());
+
+        Files.writeString(recovery.resolve("junk.receipt"), "junk");
+        Files.createDirectory(recovery.resolve("folder.receipt"));
+        Files.writeString(recovery.resolve(nameOf(6) + ".report"), "junk");
+        sign(0, "")
+                .failedSaying(
+                        "junk.receipt is left out", "folder.receipt is left out", nameOf(6) + ".report is not valid");
+        onNode("enact", 0).succeeded();
+    }
+
+    private Receipt createAndPublishTo(String topic) {
+        tally("topic create " + topic + " --partitions 1").succeeded();
+        try (var client = TallyClient.connect(folder.resolve("exchange/client.profile"), ClientOptions.DEFAULT);
+                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
+            return publisher.send(OutgoingMessage.ofText(topic, "note")).join();
+        }
+    }
+
+    private static Receipt withTopicOf(Receipt other, Receipt receipt) {
+        return new Receipt(other.provenance(), receipt.record(), receipt.path(), receipt.proof());
+    }
+
+    private void agreeTo(String changeOfTheRoster) {
+        for (int signer : FIVE) {
+            tally((signer == 0 ? changeOfTheRoster : "proposal approve 1")
+                            + " --roster exchange/roster.json --authority "
+                            + exchange.folder().authorityFile(signer))
+                    .succeeded();
+        }
+        tally("roster enact 1").succeeded();
+    }
+
     private void rotateKeysOf(int member) throws IOException {
         NodeEntry node = exchange.roster().group(0).node(member);
         tally("keys node --out next.key --peer-address " + node.peerAddress() + " --client-address "
@@ -235,13 +345,7 @@ class RecoverCommandTest {
                 config,
                 Files.readString(config)
                         .replaceFirst("\\{", "{ \"nextKeys\": \"" + folder.resolve("next.key") + "\","));
-        for (int signer : FIVE) {
-            tally((signer == 0 ? "propose node next.pub --member " + nameOf(member) : "proposal approve 1")
-                            + " --roster exchange/roster.json --authority "
-                            + exchange.folder().authorityFile(signer))
-                    .succeeded();
-        }
-        tally("roster enact 1").succeeded();
+        agreeTo("propose node next.pub --member " + nameOf(member));
         exchange.await(
                 member,
                 "back with its new keys",

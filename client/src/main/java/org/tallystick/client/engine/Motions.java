@@ -98,7 +98,7 @@ public final class Motions {
                 recovery,
                 "recovery",
                 catalog -> catalog.recoveries().of(recovery.plan()),
-                catalog -> recovery.objectionIn(catalog.roster()));
+                catalog -> recovery.objectionToListingIn(catalog.roster()));
     }
 
     private static boolean isLastWord(Vote vote, Decision decision) {

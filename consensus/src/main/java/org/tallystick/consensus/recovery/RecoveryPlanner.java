@@ -157,7 +157,9 @@ public final class RecoveryPlanner {
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss. */
     public void addReceipt(CertifiedHeader proof) throws InvalidProofException {
-        check(proof.header().group() == group, "it is of another group");
+        check(
+                proof.header().group() == group,
+                "it is of group " + proof.header().group() + ", and this recovery is of group " + group);
         verifier.verify(proof);
         Leaf leaf = proof.certificate().leaf();
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);

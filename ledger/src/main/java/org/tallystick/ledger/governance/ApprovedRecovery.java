@@ -3,6 +3,8 @@ package org.tallystick.ledger.governance;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -62,6 +64,18 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
         return approvals.size() >= quorum && approvals.stream().allMatch(approval -> approval.isValidFor(plan, roster))
                 ? null
                 : "a recovery takes the present authority keys of " + quorum + " members whose nodes have reported";
+    }
+
+    /** The latest epoch of this roster under which it counts. Keys may be retired before anybody has put it in the log. */
+    public OptionalInt signedIn(Roster roster) {
+        return IntStream.iterate(roster.epoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
+                .filter(epoch -> objectionIn(roster.asOf(epoch)) == null)
+                .findFirst();
+    }
+
+    /** Why the governance log would not list it, or null if it would. */
+    public @Nullable String objectionToListingIn(Roster roster) {
+        return signedIn(roster).isPresent() ? null : objectionIn(roster);
     }
 
     public static ApprovedRecovery read(ByteReader in) {

@@ -134,6 +134,12 @@ public final class Roster {
                 : this;
     }
 
+    /** As it was in that epoch, but with all the groups. */
+    public Roster asOf(int epoch) {
+        var then = new Lineage(lineage.founders(), lineage.amendments().subList(0, epoch));
+        return new Roster(exchange, name, diskGib, then, firstGroups, charters);
+    }
+
     /** Without the groups that were added later, and without any change. */
     public Roster asFounded() {
         return charters.isEmpty() && epoch() == 0

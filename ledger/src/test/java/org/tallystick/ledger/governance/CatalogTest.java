@@ -13,11 +13,13 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
@@ -105,6 +107,36 @@ class CatalogTest {
 
         apply(good, approved(plan, 6));
         assertThat(catalog.recoveries().all()).containsExactly(good);
+    }
+
+    @Test
+    void theIdsThatARecoverySkipsBelongToNoTopic() {
+        apply(new CreateTopic("before", 2));
+        Snapshot empty = Snapshot.empty(catalog.head());
+        Checkpoint checkpoint = new Checkpoint(empty, empty, Retention.FOREVER).afterRecovery(3);
+        catalog.apply(Batch.checkpointAfter(catalog.head(), 0, 0, 0, 1, checkpoint));
+
+        assertThat(apply(new CreateTopic("after", 2)))
+                .extracting(Topic::firstPartition)
+                .containsExactly(6_000_001);
+        assertThat(IntStream.of(0, 2, 3, 6_000_000, 6_000_002, 6_000_003)
+                        .filter(id -> catalog.topicOf(id).isPresent()))
+                .containsExactly(2, 6_000_002);
+    }
+
+    @Test
+    void noTopicTakesAnIdOfTheNextRecovery() {
+        var topics = new Topics();
+        topics.setGroupCount(100);
+        for (int i = 0; i < Topics.IDS_PER_RECOVERY / CreateTopic.MAX_PARTITIONS; i++) {
+            topics.add(topics.place(new CreateTopic("wide-" + i, CreateTopic.MAX_PARTITIONS), "owner", 1)
+                    .orElseThrow());
+        }
+        var oneMore = new CreateTopic("one-more", 1);
+
+        assertThat(topics.place(oneMore, "owner", 1)).isEmpty();
+        topics.followRecovery(1);
+        assertThat(topics.place(oneMore, "owner", 1)).isPresent();
     }
 
     private RecoveryPlan recoveryPlan(int number) {

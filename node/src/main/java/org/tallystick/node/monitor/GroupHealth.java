@@ -61,7 +61,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         if (isCertifying()) {
             return nodesWith("recovery.unlogged") > group.maxFaulty()
                     ? Optional.of(
-                            "The last recovery is not in the governance log yet. One member must run `tally recover record`.")
+                            "The last recovery's plan is not in the governance log yet. One member must run `tally recover record`.")
                     : Optional.empty();
         }
         if (nodesWith("recovery.awaited") > 0) {

@@ -45,6 +45,7 @@ import org.tallystick.transport.config.ConfigException;
  */
 public final class RecoveryFolder {
     private static final int MAX_PART_BYTES = 1024 * Limits.MIB;
+    private static final String CUT_SHORT = "it has been cut short";
 
     /** Each is its first line, and then parts that begin with their length. */
     enum Kind {
@@ -126,14 +127,19 @@ public final class RecoveryFolder {
     /** Reads one part at a time, as supplied batches may be many. Returns what is wrong with the file, if anything is. */
     <T> Optional<String> read(int member, Kind kind, Function<ByteReader, T> decode, PartReader<T> reader)
             throws IOException {
+        if (!Files.isRegularFile(file(member, kind))) {
+            return Optional.of(file(member, kind).getFileName() + " is not a file");
+        }
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file(member, kind))))) {
             require(Arrays.equals(in.readNBytes(kind.firstLine().length), kind.firstLine()), "its first line is wrong");
-            for (byte[] prefix = in.readNBytes(Integer.BYTES);
-                    prefix.length > 0;
-                    prefix = in.readNBytes(Integer.BYTES)) {
+            byte[] prefix = in.readNBytes(Integer.BYTES);
+            require(prefix.length > 0 || kind == Kind.BATCHES, CUT_SHORT);
+            for (; prefix.length > 0; prefix = in.readNBytes(Integer.BYTES)) {
                 int length = ByteReader.decode(prefix, ByteReader::u32);
                 require(length <= MAX_PART_BYTES, "a part of it is too long");
-                reader.accept(ByteReader.decode(in.readNBytes(length), decode));
+                byte[] part = in.readNBytes(length);
+                require(part.length == length, CUT_SHORT);
+                reader.accept(ByteReader.decode(part, decode));
             }
             return Optional.empty();
         } catch (MalformedException | InvalidProofException e) {
@@ -151,41 +157,66 @@ public final class RecoveryFolder {
         return problems;
     }
 
-    /** The approvals whose signatures are right, by the plan that they are for. */
-    Map<RecoveryPlan, List<SignedPlan>> approvals() throws IOException {
+    /**
+     * The approvals whose signatures are right, by the plan that they are for.
+     *
+     * @param problems is told what is wrong with the others
+     */
+    Map<RecoveryPlan, List<SignedPlan>> approvals(Consumer<String> problems) throws IOException {
         var byPlan = new LinkedHashMap<RecoveryPlan, List<SignedPlan>>();
         for (int member : membersWith(Kind.APPROVAL)) {
             var parts = new ArrayList<SignedPlan>();
-            var _ = read(member, Kind.APPROVAL, SignedPlan::read, signed -> {
-                check(parts.isEmpty() && signed.approval().member() == member, "it is not one approval of this member");
-                check(signed.approval().isValidFor(signed.plan(), roster), "its signature is wrong");
-                check(
-                        signed.bases().digest().equals(signed.plan().bases()),
-                        "its bases are not those that were signed");
-                parts.add(signed);
-            });
+            read(member, Kind.APPROVAL, SignedPlan::read, signed -> {
+                        check(
+                                parts.isEmpty() && signed.approval().member() == member,
+                                "it is not one approval of this member");
+                        check(signed.approval().isValidFor(signed.plan(), roster), "its signature is wrong");
+                        check(
+                                signed.bases().digest().equals(signed.plan().bases()),
+                                "its bases are not those that were signed");
+                        parts.add(signed);
+                    })
+                    .ifPresent(problems);
             parts.forEach(signed -> byPlan.computeIfAbsent(signed.plan(), _ -> new ArrayList<>())
                     .add(signed));
         }
         return byPlan;
     }
 
-    /** @throws ConfigException unless a quorum has signed one plan */
+    /**
+     * The recovery as it is put in the governance log. Keys and members may have changed since it was signed, so this looks for
+     * it under the latest epoch in which a quorum has.
+     *
+     * @throws ConfigException if there is no such epoch
+     */
     public ApprovedRecovery approvedRecovery() throws IOException {
+        for (int epoch = roster.epoch(); epoch >= 0; epoch--) {
+            var then = new RecoveryFolder(path, roster.asOf(epoch));
+            if (then.mostApproved(_ -> {}).size() >= roster.group(0).quorum()) {
+                return then.approved().recovery();
+            }
+        }
         return approved().recovery();
     }
 
-    Approved approved() throws IOException {
-        List<SignedPlan> most = approvals().values().stream()
+    private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {
+        return approvals(problems).values().stream()
                 .max(Comparator.comparingInt(List::size))
                 .orElse(List.of());
+    }
+
+    /** @throws ConfigException unless a quorum of the present authorities has signed one plan */
+    Approved approved() throws IOException {
+        var problems = new StringBuilder();
+        List<SignedPlan> most =
+                mostApproved(problem -> problems.append(' ').append(problem).append('.'));
         int quorum = roster.group(0).quorum();
         if (most.size() < quorum) {
             throw new ConfigException(
                     "Nothing was done. A recovery takes the approval of " + quorum + " members, and " + path
                             + " holds " + most.size()
                             + " for one plan that this roster's authority keys have signed. Collect the"
-                            + " files that `tally recover sign` writes.");
+                            + " files that `tally recover sign` writes." + problems);
         }
         var approvals = most.stream().map(SignedPlan::approval).toList();
         return new Approved(

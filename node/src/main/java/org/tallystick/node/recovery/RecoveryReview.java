@@ -27,17 +27,26 @@ public final class RecoveryReview {
     private final RecoveryFolder folder;
     private final RecoveryPlanner.Outcome outcome;
     private final Map<Integer, String> shortcomings = new TreeMap<>();
+    private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
 
     /**
      * @param rosterWith gives the roster with the groups up to the one named
-     * @param receipts the verified certificates of apps' receipts
+     * @param receipts the verified certificates of apps' receipts, by their files
      * @throws ConfigException if the signer's own report is missing or wrong
      */
-    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, List<CertifiedHeader> receipts)
+    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, CertifiedHeader> receipts)
             throws IOException {
-        NodeReport own = ownReport(new RecoveryFolder(path, rosterWith.apply(0)), signer);
+        var founding = new RecoveryFolder(path, rosterWith.apply(0));
+        NodeReport own = ownReport(founding, signer);
         this.signer = signer;
-        roster = rosterWith.apply(own.group());
+        try {
+            roster = rosterWith.apply(own.group());
+        } catch (ConfigException e) {
+            throw new ConfigException(
+                    "Nothing was signed. " + founding.file(signer, RecoveryFolder.Kind.REPORT)
+                            + " says that it is of group " + own.group() + ". " + e.getMessage(),
+                    e);
+        }
         folder = new RecoveryFolder(path, roster);
         var planner = new RecoveryPlanner(roster, own.group(), own.number());
         Map<Integer, String> invalid = folder.addReportsTo(planner);
@@ -50,14 +59,13 @@ public final class RecoveryReview {
                             next -> planner.addSupplied(member, next))
                     .ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
         }
-        try {
-            for (CertifiedHeader receipt : receipts) {
+        receipts.forEach((file, receipt) -> {
+            try {
                 planner.addReceipt(receipt);
+            } catch (InvalidProofException e) {
+                receiptsLeftOut.put(file, String.valueOf(e.getMessage()));
             }
-        } catch (InvalidProofException e) {
-            throw new ConfigException(
-                    "Nothing was signed. Take out the receipt of which this holds: " + e.getMessage() + ".", e);
-        }
+        });
         try {
             outcome = planner.plan();
         } catch (InvalidProofException e) {
@@ -102,9 +110,14 @@ public final class RecoveryReview {
         return Collections.unmodifiableMap(shortcomings);
     }
 
+    /** By file, why a receipt shows nothing about this recovery. */
+    public Map<Path, String> receiptsLeftOut() {
+        return Collections.unmodifiableMap(receiptsLeftOut);
+    }
+
     /** The members whose approvals of this very plan are in the folder. */
     public List<Integer> approvers() throws IOException {
-        return folder.approvals().getOrDefault(plan(), List.of()).stream()
+        return folder.approvals(_ -> {}).getOrDefault(plan(), List.of()).stream()
                 .map(signed -> signed.approval().member())
                 .toList();
     }
