@@ -15,7 +15,7 @@ stopped for good. `RecoveryTest` and `RecoverCommandTest` begin by showing that 
 **What had to be added.**
 
 - A certificate for a lost batch stays valid, and a liar may keep one. A node that took it would be on a dead branch for good. So replicas keep the bases, and refuse old certificates above them.
-- A node that is rebuilt years later needs the bases too, and partitions created after the recovery must begin in its views, since a loss in the governance log can hand out a partition ID twice. The governance log comes too late for that: a node
+- A node that is rebuilt years later needs the bases too, and partitions created after the recovery must begin in its views. The governance log comes too late for that: a node
   fetches a partition before it has read as far as the recovery. So surveys carry the bases, 52 bytes a partition, and a node believes f + 1 peers. Checking the authorities' signatures there would have failed once their keys were retired.
 - Two attestations on different branches were always evidence of a lie. After a loss, five honest members have signed such a pair. Both verifiers now require the two views to be of one recovery.
 - A running subscriber took a batch that did not continue its chain for the server's lie, and went from member to member for ever. It now stops, but only for a certificate of a later recovery than it has seen, so that a liar cannot stop it with the dead branch.
@@ -28,5 +28,20 @@ and a power cut under load leaves thousands, so the queries stayed and got a sto
 **What a review found.** The first version compared only ranks, which is right on one chain. But a lost branch ranks below all that follows the recovery. In a second recovery, empty nodes took it for their
 base and voted, and liars could make it the floor, above which an honest holder had nothing to supply. A node that held it also voted in the new views. `LostBranchTest` shows each.
 
-**What is left.** Logging the recovery is a command of its own, because only an app can write to the governance log, and nothing forces the members to run it, though `tally status` asks them to. Other groups' copies of the governance log
+**Lost topics.** After a loss in the governance log the next topic took the lost one's partition IDs. The lost checkpoint still proved its placement, so a receipt could be made to name either topic. `LostTopicTest` showed three topics with IDs 1 and 2.
+
+| Option | Why not |
+|---|---|
+| Every batch header names its topic. | 32 more bytes a batch, and the store would have to know topics. A node of another group that had followed the lost decisions would still host the old topic under the new one's ID. |
+| The plan says where IDs go on, from what the reports show. | A loss may leave no proof at all, not even of an earlier recovery. |
+| Governance waits for `tally recover record`. | A forgotten manual step would stop revocations. |
+| **The recovery's number fixes a range of IDs, and a checkpoint states the number.** | Chosen. |
+
+The number is the one thing that the authorities never use twice. Nodes write checkpoints without any app, and voters already recompute them and time a leader that withholds one, so a recovery of group 0 now also enters the log by itself.
+IDs have 31 bits, so there are now 1,000 numbers, not a million, each with 2,000,000 IDs, which is 40 full groups. Three tables were arrays by ID and became hash tables, which we have not timed. The usual budget of publisher IDs was
+worked out from a topic's last ID, and would have fallen to its least after any recovery. It now counts partitions.
+
+A plan could not be logged once a signer's key had changed. Signing again would need five authorities, and reports under node keys that may be gone. So the log takes the keys of any one epoch, and the list says if they were retired.
+
+**What is left.** Logging the plan is a command of its own, because only an app can write a record to the governance log, and nothing forces the members to run it, though `tally status` asks them to. Other groups' copies of the governance log
 are not used in a recovery of group 0. A replica keeps only the last recovery's bases.

@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
@@ -18,6 +21,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -81,7 +85,6 @@ class LostTopicTest {
         assertThat(idsOf(next)).doesNotContainAnyElementsOf(idsOf(lost).boxed().toList());
     }
 
-    /** Other checkpoints give way to records for 3 s under a new leader. Here records wait, and would bring that leader down. */
     @Test
     void theLogStatesTheRecoveryUnaskedAndAtOnce() {
         loseEverything(1);
@@ -93,6 +96,44 @@ class LostTopicTest {
         assertThat(witness().replica.status().leaderChanges()).isZero();
     }
 
+    /** Other checkpoints give way to records for 3 s under a new leader. Here records wait, and would bring that leader down. */
+    @Test
+    void aNewLeaderStatesTheRecoveryWithoutGivingWayToRecords() {
+        loseEverything(1);
+        group.hosts.getFirst().sends = message -> !(message instanceof Proposal);
+        group.runFor(SECOND);
+        IntStream.range(1, 7)
+                .forEach(home -> group.submit(home, 0, 0, List.of(LOG), new CreateTopic("waiting", 1).encode()));
+        group.runUntil(() -> witness().replica.status().leaderChanges() > 0);
+
+        assertThat(group.runUntil(() -> witness().height(LOG) > 1)).isLessThan(SECOND);
+    }
+
+    /** Its followers would refuse them. */
+    @Test
+    void aLeaderWhoseClockIsTooEarlyForTheCheckpointProposesNoRecords() {
+        var ahead = new MemoryGroup(7);
+        ahead.runFor(10 * SECOND);
+        ahead.createPartitions(1);
+        recover(1, Objects.requireNonNull(ahead.hosts.getFirst().log.get(LOG)));
+        var proposed = new ArrayList<Batch>();
+        group.hosts.forEach(host -> host.sends = message -> {
+            if (message instanceof Proposal proposal) {
+                proposal.entries().forEach(entry -> proposed.add(entry.batch()));
+            }
+            return true;
+        });
+        group.runFor(SECOND);
+
+        group.submit(0, 0, 0, List.of(LOG), new CreateTopic("waiting", 1).encode());
+        group.runUntil(() -> witness().height(LOG) > 3);
+
+        assertThat(proposed)
+                .filteredOn(batch -> batch.height() == 3)
+                .isNotEmpty()
+                .allMatch(batch -> batch.checkpoint() != null);
+    }
+
     private Proposal creationAtHeightOne(long view) {
         Submission early = group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic("early", 2).encode())
                 .getFirst();
@@ -102,13 +143,47 @@ class LostTopicTest {
     }
 
     private void loseEverything(int number) {
+        recover(number, List.of());
+    }
+
+    /** Restarts every member with that much of the governance log, and nothing else. */
+    private void recover(int number, List<CertifiedRange> kept) {
         group.runFor(SECOND);
         group.hosts.forEach(host -> host.isUp = false);
+        List<Batch> batches =
+                kept.stream().flatMap(range -> range.batches().stream()).toList();
+        List<CertifiedRange> last = kept.reversed().stream().limit(1).toList();
+        var bases = new RecoveryBases(
+                number,
+                last.stream()
+                        .map(range -> RecoveryBases.Base.of(range.certificate().leaf()))
+                        .toList());
         long counter = Statement.Progress.counterAt(0, group.wallMillis() + 1);
-        var status = new JournalRecord.RecoveryStatus(number, counter, new RecoveryBases(number, List.of()));
+        var status = new JournalRecord.RecoveryStatus(number, counter, bases);
         for (int member = 0; member < group.hosts.size(); member++) {
-            group.restartFrom(member, new RecoveredState(counter, false, List.of(), List.of(), List.of(), status));
+            List<RecoveredPartition> stored =
+                    last.stream().map(range -> storedUpTo(range, batches)).toList();
+            group.restartFrom(member, new RecoveredState(counter, false, List.of(), batches, stored, status));
+            if (!kept.isEmpty()) {
+                group.hosts.get(member).log.put(LOG, new ArrayList<>(kept));
+            }
         }
+    }
+
+    private RecoveredPartition storedUpTo(CertifiedRange last, List<Batch> batches) {
+        LogSummary summary = LogSummary.empty(ChainHead.genesis(group.roster.exchange(), LOG));
+        batches.forEach(summary::add);
+        return new RecoveredPartition(
+                LOG,
+                0,
+                0,
+                last.last().head(),
+                new SequenceTable(List.of()),
+                List.of(),
+                null,
+                null,
+                last.certificate(),
+                summary);
     }
 
     private PlacementProof create(String name) throws InvalidProofException {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.RowKey;
@@ -31,8 +32,10 @@ public final class PublisherRules {
 
     private final Endings[] bySeat = new Endings[Group.MAX_SIZE];
 
-    /** By topic and then height. */
+    /** By topic and then height. The usual budget is at height 0. */
     private final Map<String, NavigableMap<Long, Integer>> budgets = new HashMap<>();
+
+    private int partitionsSoFar;
 
     private static final class Endings {
         private record Run(long lastInstance, long height) {}
@@ -106,12 +109,17 @@ public final class PublisherRules {
         if (topic == null) {
             return MOST_USUAL_BUDGET;
         }
-        NavigableMap<Long, Integer> agreed = budgets.get(topic.name());
-        Map.Entry<Long, Integer> inForce = agreed == null ? null : agreed.floorEntry(height);
-        int lastPartition = topic.firstPartition() + topic.partitionCount() - 1;
-        return inForce != null
-                ? inForce.getValue()
-                : Math.max(LEAST_USUAL_BUDGET, Math.min(MOST_USUAL_BUDGET, SPARE_ROWS / lastPartition));
+        return Objects.requireNonNull(budgets.get(topic.name()))
+                .floorEntry(height)
+                .getValue();
+    }
+
+    void onCreated(Topic topic) {
+        partitionsSoFar += topic.partitionCount();
+        setBudget(
+                topic.name(),
+                Math.max(LEAST_USUAL_BUDGET, Math.min(MOST_USUAL_BUDGET, SPARE_ROWS / partitionsSoFar)),
+                0);
     }
 
     /** One credential gets half, so that a stolen app leaves room for its member's others. */

@@ -79,7 +79,10 @@ public final class TopicFounding {
                 () -> Effect.of(
                         excess(command, owner, catalog) == null ? owner : null,
                         List.of(new Difference("topic " + command.name(), null, terms)),
-                        () -> catalog.topicTable().add(topic)));
+                        () -> {
+                            catalog.topicTable().add(topic);
+                            catalog.publisherRules().onCreated(topic);
+                        }));
     }
 
     /** The limit that the topic would break, or null. */

@@ -112,9 +112,7 @@ class CatalogTest {
     @Test
     void theIdsThatARecoverySkipsBelongToNoTopic() {
         apply(new CreateTopic("before", 2));
-        Snapshot empty = Snapshot.empty(catalog.head());
-        Checkpoint checkpoint = new Checkpoint(empty, empty, Retention.FOREVER).afterRecovery(3);
-        catalog.apply(Batch.checkpointAfter(catalog.head(), 0, 0, 0, 1, checkpoint));
+        stateRecovery(3);
 
         assertThat(apply(new CreateTopic("after", 2)))
                 .extracting(Topic::firstPartition)
@@ -137,6 +135,24 @@ class CatalogTest {
         assertThat(topics.place(oneMore, "owner", 1)).isEmpty();
         topics.followRecovery(1);
         assertThat(topics.place(oneMore, "owner", 1)).isPresent();
+    }
+
+    @Test
+    void theUsualBudgetOfPublisherIdsCountsPartitionsAndNotSkippedIds() {
+        apply(new CreateTopic("before", 60));
+        stateRecovery(1);
+
+        Topic after = apply(new CreateTopic("after", 4)).get(0);
+
+        assertThat(catalog.publisherRules().budget(after, catalog.head().height()))
+                .isEqualTo(32_768 / 64);
+    }
+
+    private void stateRecovery(int number) {
+        Snapshot empty = Snapshot.empty(catalog.head());
+        Checkpoint checkpoint = new Checkpoint(empty, empty, Retention.FOREVER).afterRecovery(number);
+        catalog.apply(
+                Batch.checkpointAfter(catalog.head(), 0, 0, 0, catalog.head().height(), checkpoint));
     }
 
     private RecoveryPlan recoveryPlan(int number) {
