@@ -222,7 +222,8 @@ class LostBranchTest {
             if (message instanceof Envelope envelope) {
                 envelope.statements().stream()
                         .filter(statement -> switch (statement) {
-                            case Statement.Report report -> report.partition() == GOVERNANCE && report.view() >= 1L << 40;
+                            case Statement.Report report ->
+                                report.partition() == GOVERNANCE && report.view() >= 1L << 40;
                             // A node that knows of no recovery may join the asks that take it into the first such view.
                             case Statement.AskView ask -> ask.partition() == GOVERNANCE && ask.view() > NEW_VIEW;
                             default -> false;
@@ -234,7 +235,7 @@ class LostBranchTest {
         return said;
     }
 
-    /** The topic's ID will be given out again, and its messages would be read as those of another topic. */
+    /** Nobody could read those batches, and the plan would not show them as lost. */
     @Test
     void liarsCannotKeepATopicsBatchesWhileTheyWithholdItsCreation() throws Exception {
         group.createPartitions(1);

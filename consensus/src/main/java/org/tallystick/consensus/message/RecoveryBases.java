@@ -14,7 +14,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.Succession;
@@ -62,7 +61,7 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
     public RecoveryBases {
         bases = List.copyOf(bases);
         earlier = List.copyOf(earlier);
-        require(number >= 0 && number <= RecoveryPlan.MAX_NUMBER, "a recovery's number is out of range");
+        require(number >= 0 && number <= Succession.MAX_RECOVERY, "a recovery's number is out of range");
         require(
                 bases.size() <= MAX_BASES
                         && earlier.stream().mapToInt(RecoveryBases::weight).sum() <= MAX_BASES,
@@ -152,7 +151,9 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
         return new RecoveryBases(
                 in.u32(),
                 in.list(MAX_BASES, Base::read),
-                in.list(MAX_BASES, rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))));
+                in.list(
+                        Succession.MAX_RECOVERY,
+                        rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))));
     }
 
     @Override

@@ -171,7 +171,9 @@ public final class RecoveryPlanner {
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss. */
     public void addReceipt(CertifiedHeader proof) throws InvalidProofException {
-        check(proof.header().group() == group, "it is of another group");
+        check(
+                proof.header().group() == group,
+                "it is of group " + proof.header().group() + ", and this recovery is of group " + group);
         verifier.verify(proof);
         Leaf leaf = proof.certificate().leaf();
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
@@ -282,8 +284,8 @@ public final class RecoveryPlanner {
     /**
      * The highest lock or certificate whose batches an honest node holds or will be given.
      *
-     * @param governanceHeight what is kept of the governance log. A batch that was judged under more may be of a topic whose
-     *     creation is lost, and would be read as part of the next topic to get that partition ID
+     * @param governanceHeight what is kept of the governance log. A batch that was judged under more rests on decisions
+     *     that are lost, and may be of a topic that no longer exists
      */
     private Leaf baseOf(int partition, List<Holding> all, long governanceHeight) {
         CertifiedHeader floorProof = floorOf(all);

@@ -13,11 +13,13 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
@@ -105,6 +107,52 @@ class CatalogTest {
 
         apply(good, approved(plan, 6));
         assertThat(catalog.recoveries().all()).containsExactly(good);
+    }
+
+    @Test
+    void theIdsThatARecoverySkipsBelongToNoTopic() {
+        apply(new CreateTopic("before", 2));
+        stateRecovery(3);
+
+        assertThat(apply(new CreateTopic("after", 2)))
+                .extracting(Topic::firstPartition)
+                .containsExactly(6_000_001);
+        assertThat(IntStream.of(0, 2, 3, 6_000_000, 6_000_002, 6_000_003)
+                        .filter(id -> catalog.topicOf(id).isPresent()))
+                .containsExactly(2, 6_000_002);
+    }
+
+    @Test
+    void noTopicTakesAnIdOfTheNextRecovery() {
+        var topics = new Topics();
+        topics.setGroupCount(100);
+        for (int i = 0; i < Topics.IDS_PER_RECOVERY / CreateTopic.MAX_PARTITIONS; i++) {
+            topics.add(topics.place(new CreateTopic("wide-" + i, CreateTopic.MAX_PARTITIONS), "owner", 1)
+                    .orElseThrow());
+        }
+        var oneMore = new CreateTopic("one-more", 1);
+
+        assertThat(topics.place(oneMore, "owner", 1)).isEmpty();
+        topics.followRecovery(1);
+        assertThat(topics.place(oneMore, "owner", 1)).isPresent();
+    }
+
+    @Test
+    void theUsualBudgetOfPublisherIdsCountsPartitionsAndNotSkippedIds() {
+        apply(new CreateTopic("before", 60));
+        stateRecovery(1);
+
+        Topic after = apply(new CreateTopic("after", 4)).get(0);
+
+        assertThat(catalog.publisherRules().budget(after, catalog.head().height()))
+                .isEqualTo(32_768 / 64);
+    }
+
+    private void stateRecovery(int number) {
+        Snapshot empty = Snapshot.empty(catalog.head());
+        Checkpoint checkpoint = new Checkpoint(empty, empty, Retention.FOREVER).afterRecovery(number);
+        catalog.apply(
+                Batch.checkpointAfter(catalog.head(), 0, 0, 0, catalog.head().height(), checkpoint));
     }
 
     private RecoveryPlan recoveryPlan(int number) {
