@@ -179,16 +179,18 @@ public final class Register implements AutoCloseable {
      *
      * @param writes how many writes it has had
      * @param offset where {@link #valueAt} finds the value again
+     * @param timeMillis the certified time of the write that holds the value
      * @param value null if it has never been written, or has expired
      */
-    public record Version(long writes, long offset, byte @Nullable [] value) {}
+    public record Version(long writes, long offset, long timeMillis, byte @Nullable [] value) {}
 
     /** As a quorum can prove it, so under attack it may be an earlier one. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         return countWrites()
                 .thenCompose(writes -> partition()
                         .thenCompose(partition -> client.lastOf(partition, instance()))
-                        .thenApply(last -> last.map(this::versionOf).orElseGet(() -> new Version(writes, -1, null))));
+                        .thenApply(
+                                last -> last.map(this::versionOf).orElseGet(() -> new Version(writes, -1, 0, null))));
     }
 
     /** The cheapest way to see whether there is a later version. */
@@ -222,7 +224,7 @@ public final class Register implements AutoCloseable {
     }
 
     private Version versionOf(Receipt receipt) {
-        return new Version(receipt.sequence() + 1, receipt.offset(), valueOf(receipt));
+        return new Version(receipt.sequence() + 1, receipt.offset(), receipt.timeMillis(), valueOf(receipt));
     }
 
     private synchronized Publisher publisher() {

@@ -17,23 +17,45 @@ import org.tallystick.ledger.governance.Topic;
 /**
  * Where a named reader of this app goes on, kept in the exchange. A Kafka consumer group of that name, through a gateway with
  * the same credential, has the same ones. One process at a time should save them. Thread-safe.
+ *
+ * <p>They are saved in a register of their own, while the gateway commits to a {@link GroupTable}. Both read both, and go on
+ * from the one that was written last.
  */
 public final class SavedPositions implements AutoCloseable {
+    private final String group;
     private final Register register;
+    private final Register table;
 
     /** What has been saved, or is about to be. Null until the first save, which must not lose the other partitions. */
     private @Nullable CompletableFuture<Bookmarks> latest;
 
-    SavedPositions(Register register) {
-        this.register = register;
+    SavedPositions(TallyClient client, String group) {
+        this.group = group;
+        this.register = client.register("group/" + group);
+        this.table = client.register(GroupTable.registerName(GroupTable.indexOf(group)));
     }
 
     public CompletableFuture<Bookmarks> load() {
+        return committed().thenCombine(loadOwn(), Bookmarks::unlessFollowedBy);
+    }
+
+    /** Leaves out what a Kafka consumer group has committed since. It is for the gateway, which knows that. */
+    public CompletableFuture<Bookmarks> loadOwn() {
         return register.read().thenApply(SavedPositions::bookmarksIn);
     }
 
-    private CompletableFuture<Bookmarks> takeOver() {
+    /** Like {@link #loadOwn}, but never stale, and the next save of the process that saved them fails. */
+    public CompletableFuture<Bookmarks> takeOverOwn() {
         return register.takeOver().thenApply(SavedPositions::bookmarksIn);
+    }
+
+    private CompletableFuture<Bookmarks> takeOver() {
+        return committed().thenCombine(takeOverOwn(), Bookmarks::unlessFollowedBy);
+    }
+
+    private CompletableFuture<Bookmarks> committed() {
+        return table.read()
+                .thenApply(value -> GroupTable.decode(value.orElse(null)).get(group));
     }
 
     private static Bookmarks bookmarksIn(Optional<byte[]> saved) {
@@ -68,7 +90,7 @@ public final class SavedPositions implements AutoCloseable {
         }
         return (before == null ? takeOver() : before.exceptionallyCompose(error -> takeOver()))
                 .thenCompose(known -> {
-                    Bookmarks all = known.with(newer);
+                    Bookmarks all = known.with(newer).asNextNativeSave();
                     CompletableFuture<Void> written = register.write(all.encode());
                     next.complete(all);
                     return written;

@@ -155,7 +155,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. */
     public SavedPositions savedPositions(String group) {
-        return new SavedPositions(register("group/" + group));
+        return new SavedPositions(this, group);
     }
 
     /** Ties a receipt to the latest checkpoint, and so to the present keys. Its batch must not have been trimmed. */

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -38,11 +41,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Governance;
+import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.Message;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Audience;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.log.Retention;
@@ -288,6 +293,80 @@ class GatewayTest {
                             rig.exchange.authority(0), "to close it", new SetAccess(topic, Right.READ, Audience.NOBODY))
                     .join();
             assertThatThrownBy(() -> Rig.poll(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aBatchThatMetARevocationOnItsWayHasAnUnknownOutcomeAndTheNextIsRefused() throws IOException {
+        String topic = rig.topic(1);
+        int port = Rig.freePort();
+        try (var _ = rig.startGateway(port, rig.newProfile(3, "stolen")).awaitOutput("ready:");
+                var wire = new Wire(port)) {
+            String answer = wire.produce(topic, Wire.records(Compression.NONE, 1, 0, 0, "allowed"));
+            assertThat(answer).isEqualTo("0");
+            var revocation = new Revoke(rig.exchange.roster().memberName(3), "stolen", null);
+            rig.client
+                    .governance()
+                    .propose(rig.exchange.authority(3), "stolen", revocation)
+                    .join();
+
+            // The members learn of it one by one, and log what comes until then.
+            int sequence = 0;
+            while (answer.equals(Integer.toString(sequence))) {
+                answer = wire.produce(topic, Wire.records(Compression.NONE, 1, 0, ++sequence, "under way"));
+            }
+
+            assertThat(answer).isEqualTo("REQUEST_TIMED_OUT");
+            assertThat(wire.produce(topic, Wire.records(Compression.NONE, 1, 0, sequence, "under way")))
+                    .isEqualTo("TOPIC_AUTHORIZATION_FAILED");
+        }
+    }
+
+    @Test
+    void aGroupAndANativeReaderOfItsNameEachGoOnFromTheOtherAndTheGroupFencesTheReader() {
+        String topic = rig.topic(2);
+        String group = rig.name("shared");
+        var turns = new org.apache.kafka.common.TopicPartition(topic, 0);
+        var once = new org.apache.kafka.common.TopicPartition(topic, 1);
+        var nativeTurns = new org.tallystick.client.model.TopicPartition(topic, 0);
+        var five = Map.of(nativeTurns, new Bookmark(5, null, ""));
+        try (var consumer = rig.consumer("group.id=" + group, "enable.auto.commit=false")) {
+            consumer.commitSync(Map.of(once, new OffsetAndMetadata(9)));
+            for (int round = 0; round < 2; round++) {
+                try (var reader = rig.client.savedPositions(group)) {
+                    reader.save(five).join();
+                    assertThat(consumer.committed(Set.of(turns, once)))
+                            .isEqualTo(Map.of(turns, new OffsetAndMetadata(5), once, new OffsetAndMetadata(9)));
+
+                    consumer.commitSync(Map.of(turns, new OffsetAndMetadata(3)));
+
+                    assertThatThrownBy(() -> reader.save(five).join()).hasMessageContaining("taken over");
+                    assertThat(reader.load().join().byPartition())
+                            .hasSize(2)
+                            .containsEntry(nativeTurns, new Bookmark(3, null, ""));
+                    assertThat(consumer.committed(Set.of(turns))).containsEntry(turns, new OffsetAndMetadata(3));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aCommitThatIsTooLargeIsRefusedAndTheGroupKeepsItsOffsets() {
+        String topic = rig.topic(300);
+        var first = new org.apache.kafka.common.TopicPartition(topic, 0);
+        var huge = new HashMap<org.apache.kafka.common.TopicPartition, OffsetAndMetadata>();
+        for (int index = 0; index < 300; index++) {
+            huge.put(
+                    new org.apache.kafka.common.TopicPartition(topic, index),
+                    new OffsetAndMetadata(2, "x".repeat(4000)));
+        }
+        try (var consumer = rig.consumer("group.id=" + rig.name("wordy"), "enable.auto.commit=false")) {
+            consumer.commitSync(Map.of(first, new OffsetAndMetadata(1)));
+
+            assertThatThrownBy(() -> consumer.commitSync(huge)).isInstanceOf(InvalidCommitOffsetSizeException.class);
+
+            assertThat(consumer.committed(Set.of(first))).containsEntry(first, new OffsetAndMetadata(1));
+            consumer.commitSync(Map.of(first, new OffsetAndMetadata(3)));
         }
     }
 

@@ -1,18 +1,18 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,8 @@ import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
-import org.tallystick.ledger.governance.Change;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.RetirePublishers;
 
@@ -58,49 +59,78 @@ class RegisterBudgetsTest {
     }
 
     @Test
-    void throwawayGroupsUseUpTheirAppsIdsAndRetiringOneMakesRoom() throws Exception {
-        String member = rig.exchange.roster().memberName(2);
+    void anAppCommitsUnderMoreGroupNamesThanItsMemberHasIdsAndAllOutliveTheGateway() throws Exception {
+        int count = 10 * PublisherRules.LEAST_USUAL_BUDGET;
         Path job = rig.newProfile(2, "job");
         int port = Rig.freePort();
-        try (var gateway = rig.startGateway(port, job).awaitOutput("ready:");
+        String bootstrap = "bootstrap.servers=127.0.0.1:" + port;
+        try (var _ = rig.startGateway(port, job).awaitOutput("ready:");
+                Admin admin = Admin.create(rig.settings(bootstrap))) {
+            for (int run = 0; run < count; run++) {
+                admin.alterConsumerGroupOffsets("run-" + run, offset(run)).all().get();
+            }
+        }
+
+        try (var _ = rig.startGateway(port, job).awaitOutput("ready:");
                 var client = TallyClient.connect(job, ClientOptions.DEFAULT.withRequestTimeout(Rig.PATIENCE));
-                Admin admin = Admin.create(rig.settings("bootstrap.servers=127.0.0.1:" + port))) {
-            commit(admin, "billing");
-            int runs = 0;
-            Throwable refusal = null;
-            while (refusal == null) {
-                String group = "run-" + ++runs;
-                assertThat(runs).isLessThanOrEqualTo(8 * PublisherRules.LEAST_USUAL_BUDGET / 2);
-                refusal = catchThrowable(() -> commit(admin, group));
+                Admin admin = Admin.create(rig.settings(bootstrap));
+                var consumer = rig.consumer(bootstrap, "group.id=billing", "enable.auto.commit=false")) {
+            assertThat(admin.listGroups().all().get()).hasSize(count);
+            for (int run = 0; run < count; run++) {
+                assertThat(admin.listConsumerGroupOffsets("run-" + run)
+                                .partitionsToOffsetAndMetadata()
+                                .get())
+                        .isEqualTo(offset(run));
             }
-
-            assertThat(refusal).hasCauseInstanceOf(GroupAuthorizationException.class);
-            assertThat(gateway.errorOutput()).contains("run-" + runs, "retire-publishers");
-            commit(admin, "billing");
-
-            var oneInEachPartition = new HashMap<Integer, Change>();
-            for (Message write : Rig.log(client, Register.topicOf(member))) {
-                if (new String(write.key(), StandardCharsets.UTF_8).startsWith("group/run-")) {
-                    long instance = write.publisher().instance();
-                    oneInEachPartition.putIfAbsent(
-                            write.partition(), new RetirePublishers(member, "job", instance, instance));
-                }
-            }
-            client.governance()
-                    .propose(
-                            rig.exchange.authority(2),
-                            "done",
-                            oneInEachPartition.values().toArray(Change[]::new))
-                    .join();
-            String refused = "run-" + runs;
-            Rig.until("there was room again", () -> catchThrowable(() -> commit(admin, refused)) == null);
-            commit(admin, "billing");
+            consumer.commitSync(offset(7));
+            assertThat(consumer.committed(offset(7).keySet())).isEqualTo(offset(7));
+            assertThat(Rig.log(client, Register.topicOf(rig.exchange.roster().memberName(2))).stream()
+                            .map(Message::publisher)
+                            .distinct())
+                    .as("the claim and the tables")
+                    .hasSize(9);
         }
     }
 
-    private static void commit(Admin admin, String group) throws ExecutionException, InterruptedException {
-        admin.alterConsumerGroupOffsets(group, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
-                .all()
-                .get();
+    private static Map<TopicPartition, OffsetAndMetadata> offset(long offset) {
+        return Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    }
+
+    /** A member may have kept the batch that the others refuse, so no answer may say that it is not in the log. */
+    @Test
+    void aBatchBeyondTheBudgetHasAnUnknownOutcomeAndIsLoggedOnceWhenThereIsRoom() throws Exception {
+        String full = rig.topic(1);
+        int budget = PublisherRules.LEAST_USUAL_BUDGET / 2;
+        for (int instance = 0; instance < budget; instance++) {
+            try (var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
+                publisher.send(OutgoingMessage.of(full, new byte[0])).join();
+            }
+        }
+        try (var impatient = rig.producer("enable.idempotence=false", "retries=0");
+                var patient = rig.producer()) {
+            assertThatThrownBy(() ->
+                            impatient.send(new ProducerRecord<>(full, "once")).get())
+                    .hasCauseInstanceOf(TimeoutException.class)
+                    .hasMessageContaining("budget");
+            Future<RecordMetadata> sent = patient.send(new ProducerRecord<>(full, "retried"));
+            Rig.until(
+                    "it was refused",
+                    () -> sent.isDone()
+                            || patient.metrics().entrySet().stream()
+                                    .anyMatch(metric -> metric.getKey().name().equals("record-retry-total")
+                                            && (double) metric.getValue().metricValue() > 0));
+
+            var retirement = new RetirePublishers(rig.exchange.roster().memberName(0), "kafka-app", 0, budget - 1);
+            rig.client
+                    .governance()
+                    .propose(rig.exchange.authority(0), "done", retirement)
+                    .join();
+
+            long offset = sent.get().offset();
+            assertThat(rig.log(full))
+                    .filteredOn(message -> "retried".equals(message.text()))
+                    .map(Message::offset)
+                    .containsExactly(offset);
+        }
     }
 }

@@ -12,11 +12,16 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Names;
 
-/** Where a reader, or a Kafka consumer group, goes on in each partition. It is kept as one value in the exchange. */
-public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements Encodable {
-    public static final Bookmarks NONE = new Bookmarks(Map.of());
+/**
+ * Where a reader, or a Kafka consumer group, goes on in each partition. It is kept as one value in the exchange.
+ *
+ * @param nativeSaves how many saves of native readers it follows. They and the gateway write in different places, and this shows
+ *     which of the two wrote last
+ */
+public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSaves) implements Encodable {
+    public static final Bookmarks NONE = new Bookmarks(Map.of(), 0);
     public static final int MAX_NOTE_BYTES = 4096;
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     /**
      * @param batch pins the history that was read. Kafka's consumers commit only an offset
@@ -35,7 +40,16 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements En
     public Bookmarks with(Map<TopicPartition, Bookmark> newer) {
         var all = new HashMap<>(byPartition);
         all.putAll(newer);
-        return new Bookmarks(all);
+        return new Bookmarks(all, nativeSaves);
+    }
+
+    public Bookmarks asNextNativeSave() {
+        return new Bookmarks(byPartition, nativeSaves + 1);
+    }
+
+    /** What a group has committed stands, unless a native reader of its name has saved since. */
+    public Bookmarks unlessFollowedBy(Bookmarks savedNatively) {
+        return savedNatively.nativeSaves > nativeSaves ? savedNatively : this;
     }
 
     public static Bookmarks decode(byte[] bytes) {
@@ -51,7 +65,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements En
                                             entry.optional(ChainHead::read),
                                             entry.string(MAX_NOTE_BYTES))))
                     .forEach(entry -> all.put(entry.getKey(), entry.getValue()));
-            return new Bookmarks(all);
+            return new Bookmarks(all, in.u64());
         });
     }
 
@@ -66,5 +80,6 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition) implements En
                         .i64(entry.getValue().nextOffset())
                         .optional(entry.getValue().batch())
                         .string(entry.getValue().note()));
+        out.i64(nativeSaves);
     }
 }

@@ -87,7 +87,6 @@ public final class Coordinator {
     private void tick() {
         groups.values().forEach(group -> group.onTime(now()));
         groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
-        commits.closeIdle();
     }
 
     /**

@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -20,6 +22,8 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -42,6 +46,9 @@ public final class Produce {
     private final App app;
     private final IdempotentProducers idempotent;
     private @Nullable Publisher plain;
+
+    /** Set once the governance log has shown it. A revocation is for good. */
+    private volatile @Nullable ApiException revocation;
 
     /** @param thread the claim's */
     public Produce(App app, ServingClaim claim, Executor thread, Duration producerIdle) {
@@ -94,9 +101,29 @@ public final class Produce {
                     if (error == null) {
                         return response.setBaseOffset(offset);
                     }
-                    ApiException cause = Failures.asKafkas(error);
+                    ApiException cause = answerFor(error);
                     return response.setErrorCode(Failures.codeOf(cause)).setErrorMessage(cause.getMessage());
                 });
+    }
+
+    /**
+     * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
+     * {@link #permitted} stops here is refused for good.
+     */
+    private ApiException answerFor(Throwable error) {
+        ApiException cause = Failures.asKafkas(error);
+        if (Failures.is(Failure.REVOKED, error)) {
+            revocation = cause;
+        }
+        boolean wasUnderWay = Failures.causeOf(error) instanceof ClientException;
+        return wasUnderWay && cause instanceof AuthorizationException
+                ? new TimeoutException("The batch may or may not be logged. " + cause.getMessage())
+                : cause;
+    }
+
+    private CompletableFuture<TopicPartition> permitted(String topic, int index) {
+        ApiException revoked = revocation;
+        return revoked != null ? CompletableFuture.failedFuture(revoked) : app.partition(topic, index, Right.PUBLISH);
     }
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
@@ -106,7 +133,7 @@ public final class Produce {
         boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
-                ? app.partition(topic, part.index(), Right.PUBLISH)
+                ? permitted(topic, part.index())
                 : CompletableFuture.failedFuture(
                         batch.isTooLarge()
                                 ? IncomingBatch.tooLarge()

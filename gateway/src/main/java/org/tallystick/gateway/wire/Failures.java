@@ -55,8 +55,10 @@ public final class Failures {
             case RECEIPT_EXPIRED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
             case GAP -> Errors.OFFSET_OUT_OF_RANGE;
             case FORBIDDEN, REVOKED, NOT_AUTHENTIC -> Errors.TOPIC_AUTHORIZATION_FAILED;
-            case TOPIC_NOT_CREATED, OVER_QUOTA -> Errors.POLICY_VIOLATION;
-            case UNAVAILABLE, TIMED_OUT, OUTCOME_UNKNOWN, BUFFER_FULL, FENCED, ID_EXPIRED, CLOSED ->
+            case TOPIC_NOT_CREATED -> Errors.POLICY_VIOLATION;
+            // Of Kafka's errors, this one leaves open whether a write took effect. OVER_QUOTA does not prove that it
+            // did not.
+            case OVER_QUOTA, UNAVAILABLE, TIMED_OUT, OUTCOME_UNKNOWN, BUFFER_FULL, FENCED, ID_EXPIRED, CLOSED ->
                 Errors.REQUEST_TIMED_OUT;
             default -> Errors.UNKNOWN_SERVER_ERROR;
         };
