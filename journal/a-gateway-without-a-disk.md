@@ -16,6 +16,29 @@ Members already prove any publisher's latest slice, because a restarted publishe
 the value is what it published last. That gave authentication, fencing and expiry with no change to any node. The price is one publisher ID for each
 name, for ever, and that a commit writes all of a group's offsets. Commits that pile up behind a write are merged.
 
+## Groups without an ID each
+
+That price was too high for groups. Tests and scripts commit under a new name at every run, and at the least budget about 210 names locked the app's new groups out for good.
+None of the options below was timed either.
+
+| Option | Why not |
+|---|---|
+| An expiring ID for each group | It lives for an hour at most and offsets for 30 days, so something lasting must still say where they are. |
+| In the claim's register | Every commit would delay the producers' runs, and all groups would share 1 MiB. |
+| Shared tables for native readers too | They hold no claim, so readers of different names would race for one compare-and-set, and a busy one could starve the rest. |
+| Drop the oldest group from a full table | A flood of throwaway names would erase the offsets of a job that runs weekly. |
+| **Eight tables that only the claim's holder writes** | Chosen. 640 names took 9 IDs. |
+
+It removed the list of names, the open register for each group, their limits and the two timers that closed them. The price is that a commit writes its whole table, and first asks a quorum whether a
+native reader of that name has saved. Both values count the native saves that they follow, which shows the later one without a clock. Their offsets or times would not: taking a register over writes its old value again.
+
+A wrong guess: that the later write winning was enough. A reader that was still running would then have undone confirmed commits, where it used to be fenced. So a commit still takes its register over.
+
+## Refusals that prove nothing
+
+`OVER_QUOTA` became `POLICY_VIOLATION`, and a right lost under way `TOPIC_AUTHORIZATION_FAILED`. Both tell a producer that nothing was written, while a member may have kept the slice. They are now
+`REQUEST_TIMED_OUT`, which clients already take for an unknown outcome. The retry of a batch whose right is gone stops in the gateway, and there the final error is true of that request.
+
 ## Numbering a producer
 
 The obvious mapping, one publisher ID for each Kafka producer ID, fails slowly. A producer gets a new ID at every start, and a member has 5,714

@@ -121,6 +121,7 @@ final class TableWriter {
                         thread);
     }
 
+    /** It writes even if no commit fits, since only a write moves on the time by which rows expire. */
     private CompletableFuture<Void> write(Version last, List<Commit> commits) {
         GroupTable table = GroupTable.following(last);
         commits.forEach(commit -> putOrFail(commit, table));
