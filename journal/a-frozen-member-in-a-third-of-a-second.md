@@ -11,7 +11,7 @@ undelivered message or a violation.
 **Decisions.**
 
 - *Timers follow what was measured.* A busy peer is missed after 250 ms, or twice the longest recent gap, or three times the median
-  leader's worst delay (`Gaps`). A client pings after 60 to 300 ms and waits 100 to 400 (`Rhythm`). The upper limits are the old
+  leader's worst delay (`HeartbeatGaps`). A client pings after 60 to 300 ms and waits 100 to 400 (`SilenceEstimator`). The upper limits are the old
   timers, so load, distance or a liar can bring back the old times and no worse. The floors are guesses at several collector's pauses.
   A client that is wrong loses a handshake, and does not move if its member answers first.
 - *Two may freeze together.* A subscriber pings its witnesses half way through its wait, and a publisher tries a second member early.

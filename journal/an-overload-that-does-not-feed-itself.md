@@ -20,11 +20,11 @@ when it would otherwise act. The rules are in [client-protocol.md](../docs/clien
 ## Who waits
 
 Equal shares for all connections put the whole backlog on the few busiest, and they are the p99. Serving the oldest first would give a
-flood everything. So the door learns each connection's rate while nothing is held (`Habit`). Within it the oldest go first, and only
+flood everything. So the door learns each connection's rate while nothing is held (`BaselineRate`). Within it the oldest go first, and only
 what is beyond it is a flood. The same unfairness then turned up three more times: among a node's doors, in the client's buffer, which
 the door cannot see, and among one publisher's partitions.
 
-Messages also gather in the client while acknowledgements queue (`Gathering`). A fuller slice costs less disk, so the exchange gets
+Messages also gather in the client while acknowledgements queue (`AdaptiveLinger`). A fuller slice costs less disk, so the exchange gets
 faster as it falls behind: on 70% of the disk it acknowledged about 26,500 of 30,000 a second.
 
 ## Measurements
@@ -62,7 +62,7 @@ wait that its peers report. A third run, as starved, then had 28 s, no leader ch
 
 ## The flood
 
-`AdmissionTest`'s limit for the queue at a flood's onset had been raised from 70 to 120 ms when the bulk window became lenient. The
+`AdmissionControllerTest`'s limit for the queue at a flood's onset had been raised from 70 to 120 ms when the bulk window became lenient. The
 limit is back. The lenient floor now has to be earned by certified slices, and by then the flood is known for one.
 
 `flood.yaml` at scale 0.25, one run each. In each the disk fell from about 1,250 to 430 MB/s after 13 s of flood, and the flood's rate with it.
@@ -81,6 +81,6 @@ shares were the queue on the slow disk. Taking them away gained nothing, so the 
 
 A lying home could relay any number of well-signed slices without tags, and an honest leader's followers then checked a signature
 for each. Dropping them at the leader beyond a rate would let the liar show them to the others and have the leader blamed. So they wait,
-before any timer, at the leader and at those others alike (`RelayGates`). Topics that check signatures pay for it: each home gets 512
+before any timer, at the leader and at those others alike (`RelayWindows`). Topics that check signatures pay for it: each home gets 512
 slices to each leader in one round trip. A slice with a good tag for the leader alone still passes, as no leader can tell. Bounding
 that needs a window on all of a peer's slices, sized by delay like the door's.

@@ -52,6 +52,6 @@ But one member alone could stop a partition or exhaust every node, and two could
 The two on memory were the worst, because the governance log is replayed at each start. The lesson of the rates is that a voter may refuse only what an
 honest leader would never propose. That must hold for what waits in a queue too, and for any parameter that a liar can choose.
 
-The tests are in `WithdrawnChangeTest`, `RatesTest`, `DecisionsTest` and `ReadingHistoryTest`, and each failed first. The two-letter names were only measured.
+The tests are in `WithdrawnChangeTest`, `RateQuotasTest`, `DecisionsTest` and `ReadingHistoryTest`, and each failed first. The two-letter names were only measured.
 What was found by reading and is still open is in the [threat model](../docs/threat-model.md#what-is-not-promised): debts under agreed rates, a seat's
 spent shares, a future member's namespace, and stale registers.

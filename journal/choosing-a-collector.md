@@ -60,7 +60,7 @@ showed that **the kernel took over a third of a pause's CPU**, for fresh pages t
 
 | What survived | Now |
 |---|---|
-| Each partition's marks, twice: 76,000 objects | One array for each summary, written over (`Marks`) |
+| Each partition's marks, twice: 76,000 objects | One array for each summary, written over (`TrimPoints`) |
 | Locks and certificates, each with its quorum's list of signed votes | They share the bundle and one array of votes |
 | A block's start, the last votes' leaves, the trim point | Bytes or plain fields |
 | A copy of every partition, for as long as a checkpoint took | Encoded into one buffer that is reused |

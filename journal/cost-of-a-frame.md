@@ -51,6 +51,6 @@ what is left is the kernel's and 14% BoringSSL's. Only fewer frames can give muc
 
 A handshake costs the listener 0.7 to 0.9 ms. About 45% is TLS, and 40% the two Ed25519 checks of claim and credential, half
 of that for showing that the app's key has prime order. Pacing the accepts did not bound this, as a caller can be let in and
-speak later, and one address could fill the queue for all. Now the *steps* are paced (`HandshakeTurns`), origins take turns,
+speak later, and one address could fill the queue for all. Now the *steps* are paced (`HandshakeScheduler`), origins take turns,
 and a caller that has hung up while it waited costs no cryptography. Banning addresses for failed handshakes was rejected:
 honest apps share addresses, and after a power cut their handshakes fail in crowds too.

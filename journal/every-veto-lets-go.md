@@ -1,7 +1,7 @@
 # Every veto lets go
 
 A replica withholds its vote under a dozen rules, most of them defences against liars. Two of them could halt the whole exchange, and a third could be turned
-against honest leaders. The figures here are from `ProgressTest` and `RatesTest`, on simulated time.
+against honest leaders. The figures here are from `ProgressTest` and `RateQuotasTest`, on simulated time.
 
 ## A bad message changed an honest node's standing
 

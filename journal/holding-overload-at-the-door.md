@@ -41,7 +41,7 @@ Without a door there were 116 leader changes and 3.1 GB. `hot-partition.yaml`, a
 - *The busiest honest publishers were taken for flooders.* At peak a few of them have far more than 128 KiB out. They got the strict window
   although the delay was everyone's doing, and one slice in each turn at the other. With 40,000 messages a second on a saturated machine, p50
   was about 350 ms and p99 7 s. No rate tells them from a flooder, but the size of the exchange's slices shows who causes the queue
-  (`TrafficMix`). A turn now admits a connection's whole share, and the client's `Congestion` no longer makes 15 busy partitions share four slices.
+  (`TrafficMix`). A turn now admits a connection's whole share, and the client's `CongestionWindow` no longer makes 15 busy partitions share four slices.
   At 50,000 a second, p99 was then about twice the p50 in most seconds, and 1.7 s in the worst, until the disk stalled.
 
 **What is left.** A flood of small slices gets the lenient window, and so may add some 200 ms for everyone. Fairness is among connections, so an

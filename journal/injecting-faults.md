@@ -2,7 +2,7 @@
 
 **Problem.** A workload applies eleven faults to real nodes, overlapping, and must say how often each really took effect.
 It has to work without privileges, and without a lie in the shipped node. `adversary` runs the real node under another
-main class, with a filter at each seam of `Wiring`. With no faults, or only `pause` and `wipe`, it runs the shipped main.
+main class, with a filter at each seam of `Interceptors`. With no faults, or only `pause` and `wipe`, it runs the shipped main.
 
 The options below were weighed on paper. Only the figures given were measured.
 
@@ -18,7 +18,7 @@ across a restart, and a count survives SIGKILL.
 | A device or file system that drops writes | Needs privileges. |
 | Write through, list each write in a mapped file until its sync returns, and undo the list after the kill | Chosen. No copy, and it also loses a sync that was under way. |
 
-The index needs nothing, as it has no write-ahead log. `BadLuckTest` finds a message in a member's files during a slow
+The index needs nothing, as it has no write-ahead log. `AccidentsOnProcessesTest` finds a message in a member's files during a slow
 sync, crashes the member, and finds it gone. Torn sectors and lost renames are left to the simulator.
 
 **`rtt_ms`.** The kernel here has no netem. A TCP relay takes two more files for each connection, which the subscribers'

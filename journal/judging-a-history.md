@@ -41,7 +41,7 @@ and a 2 GiB heap, and the one altered delivery was found. No other layout was bu
 
 **A stale answer without its mark (P7).** A node on an old disk took questions while cut off, and answered them after it
 had announced that it was catching up. The node now starts such questions again. The first test hit this by luck: asking
-through the library without a pause did not find it again on the faulty code. `WireExaminer` keeps 500 questions waiting
+through the library without a pause did not find it again on the faulty code. `WireStalenessProbe` keeps 500 questions waiting
 on one connection, and failed there at its first run.
 
 **A collapse on two busy cores.** With 12,000 messages over 6,000 partitions and one member killed, at least 1,729 were still

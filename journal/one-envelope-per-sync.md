@@ -18,7 +18,7 @@ can still be measured against each other. It also gave two things that were not 
 
 - View-change reports and the rollback counter became statements too. A `NewView` for one partition is then five short
   paths, and need not carry five whole messages about hundreds of other partitions.
-- "Persist before send" is one method, `Notary.seal`, since nothing else can produce a signature.
+- "Persist before send" is one method, `EnvelopeSigner.syncAndSign`, since nothing else can produce a signature.
 
 COMMIT is signed although it need not be. It costs nothing more, and lets any phase's quorum serve as a lock.
 

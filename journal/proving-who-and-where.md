@@ -23,7 +23,7 @@ The log did not keep the credential's signature. A publisher has its own, but `r
 | Make it part of the publisher's ID. | The same app under a renewed credential would be a new publisher, and a resend across the renewal a duplicate. |
 | Nodes keep a table of credentials and answer questions about it. | New durable state, which catch-up must carry and a quota must bound, and a list in every export. |
 | Log it only with a publisher's first slice. | That slice is trimmed first. |
-| **Move it from the `Admission` into the `Authorship`.** | Chosen. |
+| **Move it from the `Authenticator` into the `Authorship`.** | Chosen. |
 
 Nodes send each other no more than before, and check no more signatures. A slice is 64 bytes longer in history files and on its way to a subscriber, which is
 about 5% for a lone message of 1 KB. `PackingTest` caught the same growth in the journal (349 bytes beside the message, against its limit of 320), so there the number

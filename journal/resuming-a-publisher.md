@@ -20,7 +20,7 @@ proof that it can never be logged. Its acknowledgement shuts out all earlier ses
 
 - The first rule was "a proof of a later session makes the slice dead". That is wrong. A liar can have the slice logged, hide it,
   and show only what a later process logged *after* it. The client would renumber, and the message would appear twice. The proof must
-  hold the slice's first number, or bring the later session in before it (`Flight.isRuledOutBy`, and
+  hold the slice's first number, or bring the later session in before it (`InFlightSlice.isRuledOutBy`, and
   `RestartTest.aLaterSessionFurtherOnDoesNotShowThatASliceWasLost`).
 - A slice refused for skipping numbers is still validly signed. A liar could keep it until the log reaches that number. So the
   publisher raises its session when it gives one up.

@@ -56,7 +56,7 @@ Catch-up could hurt live traffic in three ways, and each has its own answer.
 - **Queueing.** A resend's answer or a short read must not wait behind hundreds of large ones. Reads more than 32 batches
   from the head have their own queue and threads, where connections take turns one range at a time.
 - **Processors and disk.** While a node certifies more than 500 batches a second, catch-up gets 32 MiB a second plus twice
-  the live byte rate (`BacklogPace`). A fixed rate was rejected on paper: four copies of the peak's 250 MB/s, spread over
+  the live byte rate (`BacklogThrottle`). A fixed rate was rejected on paper: four copies of the peak's 250 MB/s, spread over
   seven nodes, grow by 143 MB/s at each, so a gentle fixed rate never reaches the head. The formula has the same flaw if
   subscribers who are all behind together want more than twice the node's live rate, plus the base; the base is a setting.
   [the-cost-of-a-delivery.md](the-cost-of-a-delivery.md) compares it with no pace and a slower one.

@@ -6,9 +6,9 @@ but it would never have recovered. Each defence against one faulty member costs 
 
 | What fed the collapse | How it showed | What was done |
 |---|---|---|
-| Publishers went on cutting one slice for each message. | 1.37 million sends unanswered at the end. | While nothing is acknowledged promptly, four slices are out and the rest gather (`Congestion`). One late leader does not set this off. |
-| Every late slice went to all seven replicas, again and again. | Nodes sent up to 490 MB/s for 5 MB/s of messages. | Rationed when more than f leaders are late, which liars alone cannot cause (`Escalations`). |
-| Handshakes held up pings, so more clients left and shook hands. | About 1,700 clients a second gave up on a member. | A node accepts a few sockets for each turn of its loops (`Turnstile`), and a client keeps a silent link for 30 s unless another member answers. |
+| Publishers went on cutting one slice for each message. | 1.37 million sends unanswered at the end. | While nothing is acknowledged promptly, four slices are out and the rest gather (`CongestionWindow`). One late leader does not set this off. |
+| Every late slice went to all seven replicas, again and again. | Nodes sent up to 490 MB/s for 5 MB/s of messages. | Rationed when more than f leaders are late, which liars alone cannot cause (`LateSliceLimiter`). |
+| Handshakes held up pings, so more clients left and shook hands. | About 1,700 clients a second gave up on a member. | A node accepts a few sockets for each turn of its loops (`AcceptLimiter`), and a client keeps a silent link for 30 s unless another member answers. |
 | The accept queue held only callers that had given up. | 4,096 waiting at every node, and 22,000 half-closed sockets. | The queue holds 512, and keeps moving however slow the turns are. |
 | Waiting publishers pinged every 0.3 s, and retried a refusal every 0.5 s. | The nodes' client threads were decoding slices only to refuse them. | Pings slow down when they are slow or fruitless, and retries back off to 4 s. |
 | The replica looked at every waiting slice every 20 ms. | Three quarters of its thread's samples. | It looks 25 times in one patience. |

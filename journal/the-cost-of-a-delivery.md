@@ -5,14 +5,14 @@ acknowledgement and four deliveries. Writing took 1.4 of them, and publishers' s
 
 **Fewer writes.** A subscriber at peak gets 100 messages a second, from different bundles, so each was a write of its own. If the first
 waits for a time T, there are 1 / (T + 10 ms) writes a second: 63 for 6 ms, and 20 for 40 ms. For the same longest wait, that is fewer
-than a common tick or a pause after each write would give. `WritePace` has a budget of 2,000 writes a second for each shard, so a quiet node, or one with
+than a common tick or a pause after each write would give. `WriteCoalescer` has a budget of 2,000 writes a second for each shard, so a quiet node, or one with
 a few busy subscribers, holds nothing back. Beyond it the wait is 6 ms, plus a third of what publishes take beyond their usual time. These
 constants come from that arithmetic, and were not compared in runs. Acknowledgements never wait: a publisher rarely has two to share a write.
 (They [were later](where-the-brokers-cpu-goes.md), and the 6 ms became 3.)
 
 **Fewer cache misses.** Every shard followed each certified batch down to its publisher, through objects in another core's cache, mostly to
 find that nobody waited for it. The replica's thread has just touched them, and now notes partition, height and the publisher's hash in flat
-arrays (`Turn`). This is the option that [serving-clients.md](serving-clients.md) rejected, when the hash was not yet kept with the ID.
+arrays (`TurnOutput`). This is the option that [serving-clients.md](serving-clients.md) rejected, when the hash was not yet kept with the ID.
 
 **Not done: sharing votes on the wire.** A bundle's votes are encoded once for each node, and are half of a small delivery's bytes. But at peak a
 subscriber seldom gets two batches of one bundle, and all copying and encrypting together were about 0.25 of 3.0 cores. Comparing heads is 5,700

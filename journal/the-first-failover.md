@@ -51,7 +51,7 @@ A sixth run was stopped in its first minute, unread, because it had only some of
 | By handshakes | 0.06 | 0.04 |
 | Share of time that the replica's thread runs; waits for a core | 26%; 34% | 20%; 11% |
 
-What is thrown away includes code that all traffic runs: `Intake`, `Outbox`, `Tally`, `Subscriptions`, `FrameWriter`, and the type switches of `Replica` and `Inspector`.
+What is thrown away includes code that all traffic runs: `AdmissionQueue`, `Outbox`, `Tally`, `Subscriptions`, `FrameWriter`, and the type switches of `Replica` and `Inspector`.
 Hence every leader's partitions suffer alike (p99 153 to 161 ms). The load processes compile too, on 0.3 to 0.5 of a core each.
 
 ## Wrong guesses
@@ -63,7 +63,7 @@ Hence every leader's partitions suffer alike (p99 153 to 161 ms). The load proce
 
 ## The benchmark's heap
 
-The collector's log showed a heap of 258 MB, where the shipped options ask for 1,344. `LocalNode` tells `Launch` that at least seven nodes share the machine, even when one has it alone.
+The collector's log showed a heap of 258 MB, where the shipped options ask for 1,344. `LocalNode` tells `LaunchOptions` that at least seven nodes share the machine, even when one has it alone.
 On 16 GiB that gives `-Xms256m -Xmn128m -Xmx764m -XX:ActiveProcessorCount=2`. In the first run, the heap of the member that returned grew from 270 to 510 MB as it caught up, with pauses of up to 131 ms, and stayed so.
 With [a lone node's options](../docs/benchmarks.md#several-machines) the largest node of the whole peak grew 1.07 times and not 1.5, but from 1,792 MB and not 667. The launcher is unchanged.
 

@@ -11,7 +11,7 @@ steps, a partition's state is in no cache when it is needed, so the cost is the 
 |---|---|
 | Each of a round's 21 votes went through all its leaves. | A vote for every leaf is one bit (`Tally`). The leaves are visited when a quorum completes: four times. |
 | The two slowest votes of each phase came after the round had ended, and were kept as *early* ones, 28,000 at a time. They were most of what survived a collection. | Finished rounds are remembered, and their votes dropped. |
-| A hash map of held batches, and two of sequence numbers, for each partition. | Backed batches are found by height. Others (`Strays`) exist only after a view change. Sequence numbers are flat rows, changed in place. |
+| A hash map of held batches, and two of sequence numbers, for each partition. | Backed batches are found by height. Others (`UnbackedBatches`) exist only after a view change. Sequence numbers are flat rows, changed in place. |
 | Each change to a partition went through its whole pipeline, so a deep one cost the square of its depth, just when the node was behind. | Only when a leaf is stuck. |
 | A slice was 14 objects and a path one for each hash. Each was walked again for the journal, each peer and each subscriber. | Slices, paths, trees and bundles keep their bytes. |
 | Every message from a peer or client woke the thread. | Under load it takes a turn at most once a millisecond. |

@@ -6,13 +6,13 @@ weak in two.
 **It framed honest nodes.** A replica attests on f + 1 others' attestations, and did not compare the batch with what it had committed before. With two liars that is safe. Three of seven could
 send their attestations for one batch, withhold the certificate, and then send theirs for a rival: the honest replica signed both. That is exactly when evidence is needed.
 A replica now keeps the hash of its last commit, which was on its disk already, and attests or adopts nothing that contradicts it. This is one comparison for each batch, and
-the only thing added to the normal path. `DetectiveTest` has the attack, and fails without the rule.
+the only thing added to the normal path. `EvidenceFinderTest` has the attack, and fails without the rule.
 
 **Colluders could dodge it.** An attestation covers its batch's ancestors, so they can sign one branch at odd heights and the other at even ones. Evidence therefore takes a link of up to 256 headers.
 
 **It missed the commonest lie.** A leader that tells two stories never needs to attest both. Two PREPAREs in one view catch it if someone sees both. More often the victim
 holds the leader's PREPARE, and the others only a certificate, with the leader's ATTEST for the other batch. A follower may honestly sign that pair, and the leader may not. So the verifier has to know who leads, and
-`Succession` moved into the ledger.
+`LeaderSchedule` moved into the ledger.
 
 | Considered | Why not |
 |---|---|

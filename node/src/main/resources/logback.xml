@@ -2,7 +2,7 @@
 <!-- Override with -Dlogback.configurationFile=FILE, or only the level with -Dtallystick.log=DEBUG. -->
 <configuration>
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
-  <appender name="stderr" class="org.tallystick.node.logs.CalmAppender">
+  <appender name="stderr" class="org.tallystick.node.logs.RateLimitedAppender">
     <target>System.err</target>
     <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
       <layout class="org.tallystick.node.logs.LogLines">

@@ -20,7 +20,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /**
@@ -78,8 +78,8 @@ public final class FaultyExchange implements AutoCloseable {
         }
     }
 
-    private static Launch launchFor(ExchangePlan plan, ExchangeFolder folder) {
-        Launch shipped = Launch.standard().withJvmOptions(plan.jvmOptions());
+    private static LaunchOptions launchFor(ExchangePlan plan, ExchangeFolder folder) {
+        LaunchOptions shipped = LaunchOptions.standard().withJvmOptions(plan.jvmOptions());
         if (plan.rttMillis().isEmpty()
                 && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART).containsAll(plan.faults())) {
             return shipped;

@@ -24,7 +24,7 @@ final class FaultyMember {
     private final ExchangeFolder folder;
     private final LocalNode node;
     private final MemberProcess process;
-    private final Switchboard switches;
+    private final FaultSwitches switches;
     private final List<Dose> doses = new ArrayList<>();
     private volatile long lostBytes;
 
@@ -32,7 +32,7 @@ final class FaultyMember {
         this.folder = folder;
         this.node = node;
         this.process = new MemberProcess(new NodeControls(node));
-        this.switches = new Switchboard(FaultyNodeMain.switchboardFile(folder, node.member(), node.group()));
+        this.switches = new FaultSwitches(FaultyNodeMain.switchboardFile(folder, node.member(), node.group()));
         // An earlier run in this folder may have been killed with a fault in force.
         Arrays.stream(Fault.values()).forEach(this::setSwitch);
     }

@@ -2,9 +2,9 @@ package org.tallystick.bench;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.bench.schedule.Layout;
-import org.tallystick.bench.schedule.Message;
+import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.Schedule;
 import org.tallystick.bench.workload.WorkloadParser;
 
@@ -18,15 +18,15 @@ public final class Workloads {
                 + "}";
     }
 
-    public static Layout layout(String streamKeys) {
-        return new Layout(WorkloadParser.parse(yaml(streamKeys, "")));
+    public static RunLayout layout(String streamKeys) {
+        return new RunLayout(WorkloadParser.parse(yaml(streamKeys, "")));
     }
 
-    public static List<Message> messages(Layout layout) {
-        var messages = new ArrayList<Message>();
-        for (PublisherPlan publisher : layout.publishers()) {
-            Schedule schedule = layout.scheduleOf(publisher);
-            for (Message next = schedule.next(); next != null; next = schedule.next()) {
+    public static List<PlannedMessage> messages(RunLayout runLayout) {
+        var messages = new ArrayList<PlannedMessage>();
+        for (PublisherPlan publisher : runLayout.publishers()) {
+            Schedule schedule = runLayout.scheduleOf(publisher);
+            for (PlannedMessage next = schedule.next(); next != null; next = schedule.next()) {
                 messages.add(next);
             }
         }

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 
 /**
  * Pieces one partition's log together from what its clients saw. The first witness of an offset sets what is there,
@@ -15,17 +15,17 @@ import org.tallystick.checker.history.Message;
  */
 final class PartitionLog {
     private static final class Entry {
-        final Message message;
+        final ObservedMessage observedMessage;
         final long offset;
         final long chainHash;
         /** Null if the only witness is an acknowledgement. */
-        final @Nullable Reader witness;
+        final @Nullable ReaderProgress witness;
 
         boolean reachedSubscriber;
         boolean acknowledged;
 
-        Entry(Message message, long offset, long chainHash, @Nullable Reader witness) {
-            this.message = message;
+        Entry(ObservedMessage observedMessage, long offset, long chainHash, @Nullable ReaderProgress witness) {
+            this.observedMessage = observedMessage;
             this.offset = offset;
             this.chainHash = chainHash;
             this.witness = witness;
@@ -34,135 +34,135 @@ final class PartitionLog {
         @Override
         public String toString() {
             return "%s has %s at offset %d under chain hash %x"
-                    .formatted(witness == null ? "an acknowledgement" : witness, message, offset, chainHash);
+                    .formatted(witness == null ? "an acknowledgement" : witness, observedMessage, offset, chainHash);
         }
     }
 
     final Publications publications;
 
     private final int partition;
-    final Findings findings;
+    final VerdictBuilder verdictBuilder;
     private final Map<Long, Entry> entries = new HashMap<>();
-    private final Map<Integer, Reader> subscribers = new HashMap<>();
-    private final Map<Integer, Reader> readBacks = new HashMap<>();
+    private final Map<Integer, ReaderProgress> subscribers = new HashMap<>();
+    private final Map<Integer, ReaderProgress> readBacks = new HashMap<>();
 
-    PartitionLog(int partition, Findings findings) {
+    PartitionLog(int partition, VerdictBuilder verdictBuilder) {
         this.partition = partition;
-        this.findings = findings;
-        this.publications = new Publications(findings);
+        this.verdictBuilder = verdictBuilder;
+        this.publications = new Publications(verdictBuilder);
     }
 
-    Reader subscriber(int number) {
-        return subscribers.computeIfAbsent(number, key -> new Reader(false, key, partition, findings));
+    ReaderProgress subscriber(int number) {
+        return subscribers.computeIfAbsent(number, key -> new ReaderProgress(false, key, partition, verdictBuilder));
     }
 
-    Reader readBack(int member) {
-        return readBacks.computeIfAbsent(member, key -> new Reader(true, key, partition, findings));
+    ReaderProgress readBack(int member) {
+        return readBacks.computeIfAbsent(member, key -> new ReaderProgress(true, key, partition, verdictBuilder));
     }
 
     /** All of the partition's publications must be known by now. */
-    void read(Reader reader, Message message, long offset, long chainHash) {
-        reader.read(offset);
+    void read(ReaderProgress readerProgress, ObservedMessage observedMessage, long offset, long chainHash) {
+        readerProgress.read(offset);
         Entry known = entries.get(offset);
         if (known == null) {
-            known = new Entry(message, offset, chainHash, reader);
+            known = new Entry(observedMessage, offset, chainHash, readerProgress);
             entries.put(offset, known);
             checkWasPublished(known);
-        } else if (!known.message.equals(message) || known.chainHash != chainHash) {
-            disagree(known, new Entry(message, offset, chainHash, reader), reader);
+        } else if (!known.observedMessage.equals(observedMessage) || known.chainHash != chainHash) {
+            disagree(known, new Entry(observedMessage, offset, chainHash, readerProgress), readerProgress);
         }
-        known.reachedSubscriber |= !reader.isReadBack;
+        known.reachedSubscriber |= !readerProgress.isReadBack;
     }
 
-    void judge(Rules rules, Timeline timeline) {
+    void judge(CheckRules checkRules, Timeline timeline) {
         publications.judge(timeline);
         publications.acknowledged().forEach(this::placeAcknowledged);
         var inOrder = new ArrayList<>(entries.values());
         inOrder.sort(Comparator.comparingLong(entry -> entry.offset));
-        var order = new PublisherOrder(findings, publications);
+        var order = new PublisherOrder(verdictBuilder, publications);
         for (Entry entry : inOrder) {
-            order.next(entry.message, entry.offset);
-            publications.checkMayBeLogged(entry.message, entry.offset);
+            order.next(entry.observedMessage, entry.offset);
+            publications.checkMayBeLogged(entry.observedMessage, entry.offset);
         }
 
-        rules.readBackMembers().forEach(member -> checkComplete(readBack(member), inOrder));
-        for (Reader subscriber : subscribers.values()) {
-            findings.undelivered += inOrder.stream()
+        checkRules.readBackMembers().forEach(member -> checkComplete(readBack(member), inOrder));
+        for (ReaderProgress subscriber : subscribers.values()) {
+            verdictBuilder.undelivered += inOrder.stream()
                     .filter(entry -> entry.acknowledged && subscriber.lacks(entry.offset))
                     .count();
-            checkGaps(subscriber, inOrder, rules.retention());
+            checkGaps(subscriber, inOrder, checkRules.retention());
         }
-        readBacks.values().forEach(reader -> checkGaps(reader, inOrder, rules.retention()));
+        readBacks.values().forEach(readerProgress -> checkGaps(readerProgress, inOrder, checkRules.retention()));
     }
 
-    private void disagree(Entry known, Entry seen, Reader reader) {
-        boolean sameMessage = known.message.equals(seen.message);
+    private void disagree(Entry known, Entry seen, ReaderProgress readerProgress) {
+        boolean sameMessage = known.observedMessage.equals(seen.observedMessage);
         Violation kind = sameMessage ? Violation.DIFFERENT_CHAIN_HASH : Violation.DIFFERENT_BYTES;
-        boolean involvesReadBack = reader.isReadBack || (known.witness != null && known.witness.isReadBack);
-        findings.report(involvesReadBack ? Violation.READ_BACK_DIFFERS : kind, () -> known + ", but " + seen);
+        boolean involvesReadBack = readerProgress.isReadBack || (known.witness != null && known.witness.isReadBack);
+        verdictBuilder.report(involvesReadBack ? Violation.READ_BACK_DIFFERS : kind, () -> known + ", but " + seen);
         if (!sameMessage) {
             checkWasPublished(seen);
         }
     }
 
     private void checkWasPublished(Entry entry) {
-        if (publications.find(entry.message) != null) {
+        if (publications.find(entry.observedMessage) != null) {
             return;
         }
-        Message original = publications.withContent(entry.message.content());
+        ObservedMessage original = publications.withContent(entry.observedMessage.content());
         if (original == null) {
-            findings.report(Violation.NEVER_PUBLISHED, entry::toString);
+            verdictBuilder.report(Violation.NEVER_PUBLISHED, entry::toString);
             return;
         }
         Violation kind = Violation.WRONG_PUBLISHER;
-        if (original.publisher() == entry.message.publisher()) {
+        if (original.publisher() == entry.observedMessage.publisher()) {
             // The right bytes under another sequence number: either a second copy, or the only one out of its place.
             var sends = publications.of(original);
             kind = sends.acknowledgements > 0 && sends.offset != entry.offset
                     ? Violation.DUPLICATE
                     : Violation.ORDER_BROKEN;
         }
-        findings.report(kind, () -> entry + ", but those bytes were sent as " + original);
+        verdictBuilder.report(kind, () -> entry + ", but those bytes were sent as " + original);
     }
 
     private void placeAcknowledged(Publications.Sends sends) {
-        var promised = new Entry(sends.message, sends.offset, sends.chainHash, null);
+        var promised = new Entry(sends.observedMessage, sends.offset, sends.chainHash, null);
         Entry known = entries.computeIfAbsent(sends.offset, offset -> promised);
-        if (!known.message.equals(sends.message)) {
-            findings.report(Violation.ACKNOWLEDGED_LOST, () -> promised + ", but " + known);
+        if (!known.observedMessage.equals(sends.observedMessage)) {
+            verdictBuilder.report(Violation.ACKNOWLEDGED_LOST, () -> promised + ", but " + known);
             return;
         }
         known.acknowledged = true;
         if (known.chainHash != sends.chainHash) {
-            findings.report(Violation.DIFFERENT_CHAIN_HASH, () -> promised + ", but " + known);
+            verdictBuilder.report(Violation.DIFFERENT_CHAIN_HASH, () -> promised + ", but " + known);
         }
     }
 
     /** What only other read-backs hold is not owed: it may have been committed between two of them. */
-    private void checkComplete(Reader readBack, List<Entry> inOrder) {
+    private void checkComplete(ReaderProgress readBack, List<Entry> inOrder) {
         for (Entry entry : inOrder) {
             if ((entry.acknowledged || entry.reachedSubscriber) && readBack.lacks(entry.offset)) {
-                findings.report(
+                verdictBuilder.report(
                         entry.acknowledged ? Violation.ACKNOWLEDGED_LOST : Violation.READ_BACK_DIFFERS,
                         () -> entry + ", but " + readBack + " lacks it");
             }
         }
     }
 
-    private void checkGaps(Reader reader, List<Entry> inOrder, @Nullable Duration retention) {
-        for (Reader.Gap gap : reader.reportedGaps) {
+    private void checkGaps(ReaderProgress readerProgress, List<Entry> inOrder, @Nullable Duration retention) {
+        for (ReaderProgress.Gap gap : readerProgress.reportedGaps) {
             boolean tooEarly = retention == null
                     || inOrder.stream()
                             .filter(entry -> gap.from() <= entry.offset && entry.offset < gap.to())
-                            .anyMatch(entry -> wasSentAfter(entry.message, gap.atMs() - retention.toMillis()));
+                            .anyMatch(entry -> wasSentAfter(entry.observedMessage, gap.atMs() - retention.toMillis()));
             if (tooEarly) {
-                findings.report(Violation.FALSE_GAP, () -> reader + " was told of " + gap);
+                verdictBuilder.report(Violation.FALSE_GAP, () -> readerProgress + " was told of " + gap);
             }
         }
     }
 
-    private boolean wasSentAfter(Message message, long timeMs) {
-        var sends = publications.find(message);
+    private boolean wasSentAfter(ObservedMessage observedMessage, long timeMs) {
+        var sends = publications.find(observedMessage);
         return sends != null && sends.firstSentMs > timeMs;
     }
 }

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 
 /** What the publishers of one partition sent and got back. */
 final class Publications {
     /** All sends of one message. */
     static final class Sends {
-        final Message message;
+        final ObservedMessage observedMessage;
         int count;
         int acknowledgements;
         int abandoned;
@@ -30,54 +30,54 @@ final class Publications {
         @Nullable
         String error;
 
-        Sends(Message message) {
-            this.message = message;
+        Sends(ObservedMessage observedMessage) {
+            this.observedMessage = observedMessage;
         }
     }
 
     private record Numbered(long publisher, long sequence) {}
 
-    private final Findings findings;
+    private final VerdictBuilder verdictBuilder;
     private final Set<Numbered> givenUp = new HashSet<>();
     // In order of first mention, so that the examples in a verdict are the earliest ones.
-    private final Map<Message, Sends> byMessage = new LinkedHashMap<>();
-    private @Nullable Map<Long, Message> byContent;
+    private final Map<ObservedMessage, Sends> byMessage = new LinkedHashMap<>();
+    private @Nullable Map<Long, ObservedMessage> byContent;
 
-    Publications(Findings findings) {
-        this.findings = findings;
+    Publications(VerdictBuilder verdictBuilder) {
+        this.verdictBuilder = verdictBuilder;
     }
 
     /** An answer may be recorded before its send, so any event may be the first to mention a message. */
-    Sends of(Message message) {
-        return byMessage.computeIfAbsent(message, Sends::new);
+    Sends of(ObservedMessage observedMessage) {
+        return byMessage.computeIfAbsent(observedMessage, Sends::new);
     }
 
-    void sent(Message message, long atMs) {
-        Sends sends = of(message);
+    void sent(ObservedMessage observedMessage, long atMs) {
+        Sends sends = of(observedMessage);
         sends.count++;
         sends.firstSentMs = Math.min(sends.firstSentMs, atMs);
         sends.lastSentMs = Math.max(sends.lastSentMs, atMs);
     }
 
-    void acknowledged(Message message, long offset, long chainHash, long atMs) {
-        Sends sends = of(message);
+    void acknowledged(ObservedMessage observedMessage, long offset, long chainHash, long atMs) {
+        Sends sends = of(observedMessage);
         sends.firstAcknowledgedMs = Math.min(sends.firstAcknowledgedMs, atMs);
         if (sends.acknowledgements++ == 0) {
             sends.offset = offset;
             sends.chainHash = chainHash;
         } else if (sends.offset != offset || sends.chainHash != chainHash) {
-            findings.report(
+            verdictBuilder.report(
                     Violation.RESEND_MOVED,
                     () -> "%s was acknowledged at offset %d under chain hash %x, and at %d under %x"
-                            .formatted(message, sends.offset, sends.chainHash, offset, chainHash));
+                            .formatted(observedMessage, sends.offset, sends.chainHash, offset, chainHash));
         }
     }
 
-    void givenUp(Message message, boolean isAbsent) {
-        Sends sends = of(message);
+    void givenUp(ObservedMessage observedMessage, boolean isAbsent) {
+        Sends sends = of(observedMessage);
         sends.abandoned++;
         sends.isAbsent |= isAbsent;
-        givenUp.add(new Numbered(message.publisher(), message.sequence()));
+        givenUp.add(new Numbered(observedMessage.publisher(), observedMessage.sequence()));
     }
 
     boolean wasGivenUp(long publisher, long sequence) {
@@ -85,34 +85,35 @@ final class Publications {
     }
 
     /** A message that was never sent, or whose origin was not recorded, is not judged here. */
-    void checkOrigin(Message message, long named, String by) {
-        Sends sends = find(message);
+    void checkOrigin(ObservedMessage observedMessage, long named, String by) {
+        Sends sends = find(observedMessage);
         if (sends != null && sends.origin != null && sends.origin != named) {
-            findings.report(Violation.WRONG_ORIGIN, () -> by + " names another origin for " + message);
+            verdictBuilder.report(Violation.WRONG_ORIGIN, () -> by + " names another origin for " + observedMessage);
         }
     }
 
-    void checkMayBeLogged(Message message, long offset) {
-        Sends sends = find(message);
+    void checkMayBeLogged(ObservedMessage observedMessage, long offset) {
+        Sends sends = find(observedMessage);
         if (sends != null && sends.isAbsent) {
-            findings.report(Violation.REFUSED_BUT_LOGGED, () -> message + " was refused, but is at offset " + offset);
+            verdictBuilder.report(
+                    Violation.REFUSED_BUT_LOGGED, () -> observedMessage + " was refused, but is at offset " + offset);
         }
     }
 
     @Nullable
-    Sends find(Message message) {
-        Sends sends = byMessage.get(message);
+    Sends find(ObservedMessage observedMessage) {
+        Sends sends = byMessage.get(observedMessage);
         return sends == null || sends.count == 0 ? null : sends;
     }
 
     /** A message that was sent with these bytes. Only needed to name a violation, so the index is built late. */
     @Nullable
-    Message withContent(long content) {
+    ObservedMessage withContent(long content) {
         if (byContent == null) {
             byContent = new HashMap<>();
             for (Sends sends : byMessage.values()) {
                 if (sends.count > 0) {
-                    byContent.putIfAbsent(sends.message.content(), sends.message);
+                    byContent.putIfAbsent(sends.observedMessage.content(), sends.observedMessage);
                 }
             }
         }
@@ -128,35 +129,37 @@ final class Publications {
     /** Checks what needs no reader: that answers came when they had to, and only when they could. */
     void judge(Timeline timeline) {
         for (Sends sends : byMessage.values()) {
-            findings.sent += Math.min(1, sends.count);
+            verdictBuilder.sent += Math.min(1, sends.count);
             if (sends.acknowledgements > 0) {
                 judgeAcknowledged(sends, timeline);
             }
             int unanswered = Math.max(0, sends.count - sends.acknowledgements);
-            findings.unanswered += unanswered;
+            verdictBuilder.unanswered += unanswered;
             if (unanswered <= sends.abandoned) {
                 continue;
             }
             if (sends.error != null) {
-                findings.report(Violation.NEVER_ACKNOWLEDGED, () -> sends.message + " failed: " + sends.error);
+                verdictBuilder.report(
+                        Violation.NEVER_ACKNOWLEDGED, () -> sends.observedMessage + " failed: " + sends.error);
             } else if (timeline.answerWasOwed(sends.lastSentMs)) {
-                findings.report(
+                verdictBuilder.report(
                         Violation.NEVER_ACKNOWLEDGED,
-                        () -> "%s, sent at %d, got no answer".formatted(sends.message, sends.lastSentMs));
+                        () -> "%s, sent at %d, got no answer".formatted(sends.observedMessage, sends.lastSentMs));
             }
         }
     }
 
     private void judgeAcknowledged(Sends sends, Timeline timeline) {
-        findings.acknowledged++;
-        findings.resendsAcknowledged += sends.acknowledgements - 1;
+        verdictBuilder.acknowledged++;
+        verdictBuilder.resendsAcknowledged += sends.acknowledgements - 1;
         if (sends.count == 0) {
-            findings.report(Violation.NEVER_PUBLISHED, () -> sends.message + " was acknowledged but never sent");
+            verdictBuilder.report(
+                    Violation.NEVER_PUBLISHED, () -> sends.observedMessage + " was acknowledged but never sent");
         } else if (timeline.lackedQuorumThroughout(sends.firstSentMs, sends.firstAcknowledgedMs)) {
-            findings.report(
+            verdictBuilder.report(
                     Violation.ACKNOWLEDGED_WITHOUT_QUORUM,
                     () -> "%s was first sent at %d and acknowledged at %d"
-                            .formatted(sends.message, sends.firstSentMs, sends.firstAcknowledgedMs));
+                            .formatted(sends.observedMessage, sends.firstSentMs, sends.firstAcknowledgedMs));
         }
     }
 }

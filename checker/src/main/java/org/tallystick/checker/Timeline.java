@@ -7,27 +7,27 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.tallystick.checker.history.Events;
-import org.tallystick.checker.history.Fault;
+import org.tallystick.checker.history.FaultPeriod;
 
 /** Works out from the faults when no quorum could exist, and since when progress has been owed. */
 final class Timeline implements Events {
     private record Span(long fromMs, long toMs) {}
 
-    private final Rules rules;
-    private final List<Fault> faults = new ArrayList<>();
+    private final CheckRules checkRules;
+    private final List<FaultPeriod> faults = new ArrayList<>();
     private List<Span> withoutQuorum = List.of();
     private List<Span> beyondTolerance = List.of();
     private long endedMs = Long.MAX_VALUE;
 
-    Timeline(Rules rules) {
-        this.rules = rules;
+    Timeline(CheckRules checkRules) {
+        this.checkRules = checkRules;
     }
 
     @Override
-    public void fault(Fault fault) {
-        faults.add(fault);
-        withoutQuorum = spansWhere(active -> largestConnectedGroup(active) < rules.quorum());
-        beyondTolerance = spansWhere(active -> faultyMembers(active) > rules.faultsTolerated());
+    public void fault(FaultPeriod faultPeriod) {
+        faults.add(faultPeriod);
+        withoutQuorum = spansWhere(active -> largestConnectedGroup(active) < checkRules.quorum());
+        beyondTolerance = spansWhere(active -> faultyMembers(active) > checkRules.faultsTolerated());
     }
 
     @Override
@@ -48,7 +48,7 @@ final class Timeline implements Events {
 
     /** Whether a send waited out the patience in one stretch with at most f members faulty. */
     boolean answerWasOwed(long sentMs) {
-        long patienceMs = rules.patience().toMillis();
+        long patienceMs = checkRules.patience().toMillis();
         long calmSince = sentMs;
         for (Span span : beyondTolerance) {
             if (Math.min(span.fromMs(), endedMs) - calmSince >= patienceMs) {
@@ -59,14 +59,14 @@ final class Timeline implements Events {
         return endedMs - calmSince >= patienceMs;
     }
 
-    private List<Span> spansWhere(Predicate<List<Fault>> condition) {
+    private List<Span> spansWhere(Predicate<List<FaultPeriod>> condition) {
         var edges = new TreeSet<Long>();
-        faults.forEach(fault -> Collections.addAll(edges, fault.fromMs(), fault.toMs()));
+        faults.forEach(faultPeriod -> Collections.addAll(edges, faultPeriod.fromMs(), faultPeriod.toMs()));
         var spans = new ArrayList<Span>();
         Long start = null;
         for (long edge : edges) {
             boolean holds = condition.test(faults.stream()
-                    .filter(fault -> fault.fromMs() <= edge && edge < fault.toMs())
+                    .filter(faultPeriod -> faultPeriod.fromMs() <= edge && edge < faultPeriod.toMs())
                     .toList());
             if (holds && start == null) {
                 start = edge;
@@ -78,25 +78,25 @@ final class Timeline implements Events {
         return spans;
     }
 
-    private static long faultyMembers(List<Fault> active) {
+    private static long faultyMembers(List<FaultPeriod> active) {
         return active.stream()
-                .flatMap(fault -> fault.members().stream())
+                .flatMap(faultPeriod -> faultPeriod.members().stream())
                 .distinct()
                 .count();
     }
 
     /** Two running members reach each other exactly if they are on the same side of every isolation. */
-    private int largestConnectedGroup(List<Fault> active) {
-        var groups = new HashMap<List<Fault>, Integer>();
-        for (int i = 0; i < rules.members(); i++) {
+    private int largestConnectedGroup(List<FaultPeriod> active) {
+        var groups = new HashMap<List<FaultPeriod>, Integer>();
+        for (int i = 0; i < checkRules.members(); i++) {
             int member = i;
             var own = active.stream()
-                    .filter(fault -> fault.members().contains(member))
+                    .filter(faultPeriod -> faultPeriod.members().contains(member))
                     .toList();
-            if (own.stream().noneMatch(fault -> fault.effect() == Fault.Effect.DOWN)) {
+            if (own.stream().noneMatch(faultPeriod -> faultPeriod.effect() == FaultPeriod.Effect.DOWN)) {
                 groups.merge(
                         own.stream()
-                                .filter(fault -> fault.effect() == Fault.Effect.ISOLATED)
+                                .filter(faultPeriod -> faultPeriod.effect() == FaultPeriod.Effect.ISOLATED)
                                 .toList(),
                         1,
                         Integer::sum);

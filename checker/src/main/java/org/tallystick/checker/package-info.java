@@ -3,6 +3,6 @@
  * module, so a mistake in the system cannot hide behind the same mistake here.
  *
  * <p>Each load process writes one file through a {@link org.tallystick.checker.history.Recorder}. Afterwards {@link
- * org.tallystick.checker.Checker} reads all the files and returns a {@link org.tallystick.checker.Verdict}.
+ * org.tallystick.checker.HistoryChecker} reads all the files and returns a {@link org.tallystick.checker.HistoryVerdict}.
  */
 package org.tallystick.checker;

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.checker.history.Fingerprint;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 import org.tallystick.checker.history.Recorder;
 
 /** Histories of many blocks, written by several threads. {@code -Dhistory.messages=20000000} gives the peak's size. */
@@ -41,55 +41,56 @@ class LargeHistoryTest {
                     recordCleanPartition(recorder, partition, sizes[partition]);
                 }
             });
-            recorder.accepted(COPIES, new Message(77, 0, 0, 666), 0, 0);
+            recorder.accepted(COPIES, new ObservedMessage(77, 0, 0, 666), 0, 0);
         }
 
         long startNanos = System.nanoTime();
-        Verdict verdict = Checker.judge(directory, Rules.forMembers(MEMBERS));
+        HistoryVerdict historyVerdict = HistoryChecker.judge(directory, CheckRules.forMembers(MEMBERS));
         System.out.printf(
                 "Judged %,d bytes in %.1f s%n",
                 Files.size(directory.resolve("load.history")), (System.nanoTime() - startNanos) / 1e9);
 
         long total = IntStream.of(sizes).sum();
-        assertThat(verdict.violations())
+        assertThat(historyVerdict.violations())
                 .isEqualTo(Map.of(Violation.DIFFERENT_BYTES, 1L, Violation.NEVER_PUBLISHED, 1L));
-        assertThat(verdict.acknowledged()).isEqualTo(total);
-        assertThat(verdict.delivered()).isEqualTo(COPIES * total + 1);
-        assertThat(verdict.readBack()).isEqualTo(MEMBERS * total);
+        assertThat(historyVerdict.acknowledged()).isEqualTo(total);
+        assertThat(historyVerdict.delivered()).isEqualTo(COPIES * total + 1);
+        assertThat(historyVerdict.readBack()).isEqualTo(MEMBERS * total);
     }
 
     @Test
     void aMissingCutOrDamagedFileIsRefusedRatherThanPassed() throws IOException {
-        var rules = Rules.forMembers(MEMBERS);
-        assertThatThrownBy(() -> Checker.judge(directory, rules)).hasMessageContaining("no history file");
+        var checkRules = CheckRules.forMembers(MEMBERS);
+        assertThatThrownBy(() -> HistoryChecker.judge(directory, checkRules)).hasMessageContaining("no history file");
 
         try (var recorder = Recorder.create(directory, "load")) {
             recordCleanPartition(recorder, 0, 1_000);
-            assertThatThrownBy(() -> Checker.judge(directory, rules)).hasMessageContaining("never closed");
+            assertThatThrownBy(() -> HistoryChecker.judge(directory, checkRules))
+                    .hasMessageContaining("never closed");
         }
-        assertThat(Checker.judge(directory, rules).isClean()).isTrue();
+        assertThat(HistoryChecker.judge(directory, checkRules).isClean()).isTrue();
 
         Path file = directory.resolve("load.history");
         byte[] bytes = Files.readAllBytes(file);
         Files.write(file, Arrays.copyOf(bytes, 1_000));
-        assertThatThrownBy(() -> Checker.judge(directory, rules)).hasMessageContaining("cut off");
+        assertThatThrownBy(() -> HistoryChecker.judge(directory, checkRules)).hasMessageContaining("cut off");
         bytes[1_000] ^= 1;
         Files.write(file, bytes);
-        assertThatThrownBy(() -> Checker.judge(directory, rules)).hasMessageContaining("damaged");
+        assertThatThrownBy(() -> HistoryChecker.judge(directory, checkRules)).hasMessageContaining("damaged");
     }
 
     private static void recordCleanPartition(Recorder recorder, int partition, int messages) {
         long now = System.currentTimeMillis();
         for (int offset = 0; offset < messages; offset++) {
-            var message = new Message(
+            var observedMessage = new ObservedMessage(
                     partition, offset % PUBLISHERS, offset / PUBLISHERS, Fingerprint.of(partition + "/" + offset));
-            recorder.sent(message, now);
-            recorder.acknowledged(message, offset, offset / 3, now);
+            recorder.sent(observedMessage, now);
+            recorder.acknowledged(observedMessage, offset, offset / 3, now);
             for (int subscriber = 0; subscriber < COPIES; subscriber++) {
-                recorder.accepted(subscriber, message, offset, offset / 3);
+                recorder.accepted(subscriber, observedMessage, offset, offset / 3);
             }
             for (int member = 0; member < MEMBERS; member++) {
-                recorder.readBack(member, message, offset, offset / 3);
+                recorder.readBack(member, observedMessage, offset, offset / 3);
             }
         }
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletionException;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.transport.config.WholeFile;
+import org.tallystick.transport.config.AtomicFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -36,7 +36,7 @@ final class AnchorCommand implements Callable<Integer> {
                 try {
                     Receipt anchored = client.anchor(Receipt.verified(Files.readAllBytes(file), client.roster()))
                             .join();
-                    WholeFile.write(
+                    AtomicFile.write(
                             file,
                             anchored.encode(),
                             PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));

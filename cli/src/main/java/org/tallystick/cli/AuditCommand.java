@@ -13,7 +13,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
@@ -65,7 +65,7 @@ final class AuditCommand implements Callable<Integer> {
             throw new CommandException("An export or a folder is audited whole, against --roster FILE.");
         }
         Roster roster = RosterFile.read(rosterFile);
-        return Files.isDirectory(subject) ? auditFolder(subject, roster) : Verdicts.print(subject, roster) ? 0 : 1;
+        return Files.isDirectory(subject) ? auditFolder(subject, roster) : VerdictText.print(subject, roster) ? 0 : 1;
     }
 
     private int auditFolder(Path folder, Roster roster) throws IOException {
@@ -112,11 +112,11 @@ final class AuditCommand implements Callable<Integer> {
                 System.out.println("NOT AUDITED  " + topic.name() + ", which " + member + "/" + app.name()
                         + " may not read. Its readers are " + topic.access().readers() + ".");
             }
-            for (Case found : report.summary().cases()) {
+            for (ProvenOffence found : report.summary().cases()) {
                 Files.createDirectories(evidenceFolder.toAbsolutePath());
                 Path file = Files.write(evidenceFolder.resolve(found.fileName()), found.toFile(roster));
                 System.out.println("EVIDENCE  " + file + ": " + found.charge() + ". It was handed to "
-                        + Text.count(client.report(found).join(), "member") + ".");
+                        + SafeText.count(client.report(found).join(), "member") + ".");
             }
             return exitCode;
         }
@@ -124,7 +124,7 @@ final class AuditCommand implements Callable<Integer> {
 
     /** With the readers that they have now. */
     private List<Topic> findTopics(TallyClient client) {
-        topics.forEach(name -> Topics.find(client, name, null));
+        topics.forEach(name -> TopicArguments.find(client, name, null));
         TopicList list = client.listTopics().join();
         if (list.possiblyStale()) {
             report.onProblem("No quorum confirmed the governance log, so there may be newer topics or readers.");
@@ -137,24 +137,24 @@ final class AuditCommand implements Callable<Integer> {
     private int conclude(String what, String ifSound) {
         AuditReport.Summary summary = report.summary();
         boolean isSound = summary.problemCount() == 0;
-        System.out.println(Text.printable((isSound ? "SOUND  " : "NOT SOUND  ") + what));
-        summary.problems().stream().sorted().forEach(problem -> System.out.println("  " + Text.printable(problem)));
+        System.out.println(SafeText.printable((isSound ? "SOUND  " : "NOT SOUND  ") + what));
+        summary.problems().stream().sorted().forEach(problem -> System.out.println("  " + SafeText.printable(problem)));
         if (summary.problemCount() > summary.problems().size()) {
             System.out.println("  And "
-                    + Text.count(summary.problemCount() - summary.problems().size(), "more problem") + ".");
+                    + SafeText.count(summary.problemCount() - summary.problems().size(), "more problem") + ".");
         }
         System.out.printf(
                 Locale.ROOT,
                 "Verified in %s: records %,d, batches %,d.%n",
-                Text.count(summary.partitions(), "partition"),
+                SafeText.count(summary.partitions(), "partition"),
                 summary.records(),
                 summary.batches());
         if (summary.unsignedRecords() > 0) {
-            System.out.println(Verdicts.unsigned(summary.unsignedRecords()));
+            System.out.println(VerdictText.unsigned(summary.unsignedRecords()));
         }
         if (summary.inconclusiveLogs() > 0) {
             System.out.println(
-                    "In " + Text.count(summary.inconclusiveLogs(), "partition") + ": " + Verdicts.RETIRED_KEYS);
+                    "In " + SafeText.count(summary.inconclusiveLogs(), "partition") + ": " + VerdictText.RETIRED_KEYS);
         }
         if (isSound) {
             System.out.println(ifSound);

@@ -158,15 +158,15 @@ final class CredentialCommand {
                                     "Only the credential with this key, from `list`. The name then stays usable with other keys, and keeps its access. Default: the name, with any key.")
                     @Nullable
                     String key,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         if (key != null && !key.matches("[0-9a-fA-F]{64}")) {
             throw new CommandException(
                     "Nothing was revoked. A key is 64 hexadecimal digits, as in `tally credential list`.");
         }
         VerifyingKey chosen =
                 key == null ? null : new VerifyingKey(HexFormat.of().parseHex(key));
-        var issued = new IssuedCredentials(proposing.governance().authorityFile());
-        proposing.propose((catalog, member) -> {
+        var issued = new IssuedCredentials(proposalOptions.governance().authorityFile());
+        proposalOptions.propose((catalog, member) -> {
             if (issued.of(catalog.roster().exchange(), member).stream()
                     .noneMatch(entry -> entry.app().equals(app) && (chosen == null || chosen.equals(entry.key())))) {
                 System.err.println("Warning: " + issued.file()

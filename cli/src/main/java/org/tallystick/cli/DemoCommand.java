@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import picocli.CommandLine.Command;
 
@@ -22,16 +22,17 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path folder = Files.createTempDirectory("tallystick-demo-");
         var exchange = new LocalExchange(
-                Founding.onLoopback(folder, MEMBERS), Launch.standard().withJvmOptions(SHORT_LIVED));
+                Founding.onLoopback(folder, MEMBERS), LaunchOptions.standard().withJvmOptions(SHORT_LIVED));
         // As a hook, so that it also runs after a failure or Ctrl-C.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(exchange, folder)));
         // Only ./tally in a checkout sets it. A release has no code that lies.
         String liarClasspath = System.getProperty("tallystick.liar");
-        Launch liar = liarClasspath == null
+        LaunchOptions liar = liarClasspath == null
                 ? null
-                : new Launch(LIAR, liarClasspath, SHORT_LIVED, List.of(folder.toString(), "" + Tour.FIRST_BANK));
-        try (var tour = new Tour(exchange, liar)) {
-            tour.run();
+                : new LaunchOptions(
+                        LIAR, liarClasspath, SHORT_LIVED, List.of(folder.toString(), "" + DemoScript.FIRST_BANK));
+        try (var demoScript = new DemoScript(exchange, liar)) {
+            demoScript.run();
         } catch (IllegalStateException e) {
             throw new CommandException(e.getMessage());
         }

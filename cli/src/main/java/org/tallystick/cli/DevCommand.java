@@ -18,7 +18,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ConsolePort;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
 import org.tallystick.transport.config.ClientProfile;
@@ -79,7 +79,7 @@ final class DevCommand implements Callable<Integer> {
                 throw new CommandException(
                         "Another `tally dev` is already running in " + dir + ". Use that one, or stop it first.");
             }
-            var exchange = new LocalExchange(openOrFound(), Launch.standard());
+            var exchange = new LocalExchange(openOrFound(), LaunchOptions.standard());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(exchange)));
             try (var console = ConsolePort.open(exchange.folder(), CONSOLE_PORT)) {
                 start(exchange, console);
@@ -104,7 +104,7 @@ final class DevCommand implements Callable<Integer> {
         }
         if (groups != null && groups != folder.roster().groups().size()) {
             throw new CommandException("The exchange in " + dir + " has "
-                    + Text.count(folder.roster().groups().size(), "group") + ", not " + groups
+                    + SafeText.count(folder.roster().groups().size(), "group") + ", not " + groups
                     + ". Leave out --groups, or choose another folder.");
         }
         if (diskGib != null && diskGib != folder.roster().diskGib()) {

@@ -38,14 +38,14 @@ final class DoctorCommand implements Callable<Integer> {
                     "%-8s %-11s %s%n",
                     finding.advice().isEmpty() ? verdict.toLowerCase(Locale.ROOT) : verdict,
                     finding.subject(),
-                    Text.printable(finding.text()));
+                    SafeText.printable(finding.text()));
             if (!finding.advice().isEmpty()) {
                 System.out.printf("%20s %s%n", "to do:", finding.advice());
             }
         }
         long problems = count(findings, Verdict.PROBLEM);
-        System.err.println(Text.count(problems, "problem") + ", "
-                + Text.count(count(findings, Verdict.WARNING), "warning") + ". Nothing was changed.");
+        System.err.println(SafeText.count(problems, "problem") + ", "
+                + SafeText.count(count(findings, Verdict.WARNING), "warning") + ". Nothing was changed.");
         return problems == 0 ? 0 : 1;
     }
 

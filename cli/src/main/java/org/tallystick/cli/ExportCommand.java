@@ -11,7 +11,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.client.offline.Verdict;
+import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -63,7 +63,7 @@ final class ExportCommand implements Callable<Integer> {
             throw new CommandException("Offsets and --allow-extra count from 0, and --to cannot be below --from.");
         }
         try (TallyClient client = profile.connect()) {
-            Topic found = Topics.find(client, topic, partition);
+            Topic found = TopicArguments.find(client, topic, partition);
             if (partition == null && found.partitionCount() > 1) {
                 throw new CommandException(
                         "The topic has " + found.partitionCount() + " partitions. Choose one with --partition.");
@@ -75,7 +75,8 @@ final class ExportCommand implements Callable<Integer> {
             ChainAudit.Extent extent = export(client, log, placement, first, last + 1);
             requireConsent(extent, first, last);
             System.out.println("Wrote " + out + ", from " + log.name() + ".\n"
-                    + Verdicts.describe(new Verdict.OfExport(placement.placement(), extent, extent.isConclusive())));
+                    + VerdictText.describe(
+                            new FileVerdict.OfExport(placement.placement(), extent, extent.isConclusive())));
             return isAllThatWasAsked(extent) ? 0 : 1;
         }
     }
@@ -89,7 +90,7 @@ final class ExportCommand implements Callable<Integer> {
                 var _ = new ProgressBar("Exporting", report::fractionDone)) {
             extent = client.auditor().export(log, placement, first, end, buffered, report);
         } finally {
-            report.summary().problems().forEach(problem -> System.err.println(Text.printable(problem)));
+            report.summary().problems().forEach(problem -> System.err.println(SafeText.printable(problem)));
             if (extent == null) {
                 Files.delete(out);
             }
@@ -106,8 +107,8 @@ final class ExportCommand implements Callable<Integer> {
         long firstHeld = extent.first().firstOffset();
         long lastHeld = extent.last().nextOffset() - 1;
         long extra = Math.max(0, first - firstHeld) + Math.max(0, lastHeld - last);
-        String disclosure = Text.count(extra, "message") + " that you did not ask for: its batches span the offsets "
-                + firstHeld + " to " + lastHeld + ".";
+        String disclosure = SafeText.count(extra, "message")
+                + " that you did not ask for: its batches span the offsets " + firstHeld + " to " + lastHeld + ".";
         if (extra > allowedExtra) {
             Files.delete(out);
             throw new CommandException("Nothing was written, because the file would disclose " + disclosure

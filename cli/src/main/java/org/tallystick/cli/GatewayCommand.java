@@ -15,7 +15,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
-import org.tallystick.gateway.wire.Entrance;
+import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.Users;
 import org.tallystick.transport.config.ClientProfile;
 import picocli.CommandLine.Command;
@@ -65,7 +65,7 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--producer-idle",
             paramLabel = "SECONDS",
-            converter = Seconds.class,
+            converter = SecondsConverter.class,
             description =
                     "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
@@ -95,9 +95,9 @@ final class GatewayCommand implements Callable<Integer> {
         throw gateway.stopped().join();
     }
 
-    private Entrance entrance() throws IOException {
+    private LoginPolicy entrance() throws IOException {
         if (users == null && certificate == null && key == null) {
-            return new Entrance.Open(ProfileOptions.read(profile));
+            return new LoginPolicy.Open(ProfileOptions.read(profile));
         }
         if (users == null || certificate == null || key == null) {
             throw new CommandException(
@@ -106,7 +106,7 @@ final class GatewayCommand implements Callable<Integer> {
         if (Files.size(users) == 0) {
             throw new CommandException(users + " has no users. Add one with `tally gateway add-user`.");
         }
-        return new Entrance.ByPassword(certificate, key, new Users(users));
+        return new LoginPolicy.ByPassword(certificate, key, new Users(users));
     }
 
     @Command(

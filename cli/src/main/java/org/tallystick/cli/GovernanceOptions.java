@@ -96,7 +96,7 @@ final class GovernanceOptions {
         return historyFile == null
                 ? new GovernanceSource.Online(connect())
                 : new GovernanceSource.Copy(
-                        HistoryFile.verify(historyFile, roster()).catalog());
+                        GovernanceLogFile.verify(historyFile, roster()).catalog());
     }
 
     <T> T read(Function<Catalog, T> reader) {

@@ -3,7 +3,7 @@ package org.tallystick.cli;
 import java.util.function.Function;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.model.Reading;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.governance.Catalog;
 
 /** The verified governance log. */
@@ -50,10 +50,10 @@ sealed interface GovernanceSource extends AutoCloseable {
         public void close() {}
     }
 
-    static <T> T valueOf(Reading<T> reading) {
-        if (reading.possiblyStale()) {
+    static <T> T valueOf(QueryResult<T> queryResult) {
+        if (queryResult.possiblyStale()) {
             System.err.println("Too few members answered to be sure that there are no newer decisions.");
         }
-        return reading.value();
+        return queryResult.value();
     }
 }

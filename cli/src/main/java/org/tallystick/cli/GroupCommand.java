@@ -107,7 +107,7 @@ final class GroupCommand {
                 .toList();
         if (!missing.isEmpty()) {
             throw new CommandException("Nothing was written, because every member must sign. Still missing: "
-                    + Text.memberNames(roster, missing) + ".");
+                    + SafeText.memberNames(roster, missing) + ".");
         }
         Path out = NewFiles.require(CharterFile.pathIn(folder, draft.number()));
         CharterFile.write(out, new Charter(draft.number(), draft.group(), List.copyOf(signatures.values())));

@@ -3,11 +3,11 @@ package org.tallystick.cli;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AgreedLimits;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
-import org.tallystick.ledger.governance.Rules;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
@@ -25,24 +25,26 @@ final class LimitCommand {
     }
 
     private static Table tableOf(Catalog catalog) {
-        Rules rules = catalog.rules();
+        AgreedLimits agreedLimits = catalog.rules();
         var table = new Table("FOR", "LIMIT", "VALUE");
         for (Limit limit : Limit.values()) {
-            table.add("(all members)", limit.label(), limit.describe(rules.limit(limit, "")));
+            table.add("(all members)", limit.label(), limit.describe(agreedLimits.limit(limit, "")));
         }
         for (Member each : catalog.roster().members()) {
             String member = each.name();
             for (Limit limit : Limit.values()) {
-                if (rules.limit(limit, member) != rules.limit(limit, "")) {
-                    table.add(member, limit.label(), limit.describe(rules.limit(limit, member)));
+                if (agreedLimits.limit(limit, member) != agreedLimits.limit(limit, "")) {
+                    table.add(member, limit.label(), limit.describe(agreedLimits.limit(limit, member)));
                 }
             }
-            if (!rules.creatorsOf(member).equals(Audience.of(member))) {
-                table.add(member, "creators", rules.creatorsOf(member));
+            if (!agreedLimits.creatorsOf(member).equals(AppSet.of(member))) {
+                table.add(member, "creators", agreedLimits.creatorsOf(member));
             }
-            for (String app : new TreeSet<>(rules.appRatesOf(member).keySet())) {
+            for (String app : new TreeSet<>(agreedLimits.appRatesOf(member).keySet())) {
                 table.add(
-                        member + "/" + app, Limit.APP_RATE.label(), Limit.APP_RATE.describe(rules.rateOf(member, app)));
+                        member + "/" + app,
+                        Limit.APP_RATE.label(),
+                        Limit.APP_RATE.describe(agreedLimits.rateOf(member, app)));
             }
         }
         return table;

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 
@@ -40,7 +40,7 @@ final class MemberNotices implements MemberListener {
 
     /** It is saved at once, as it must outlive the members' willingness to show it. */
     @Override
-    public void onEvidence(Case found) {
+    public void onEvidence(ProvenOffence found) {
         System.err.println("Evidence: " + found.charge() + ". The members are being told.");
         try {
             Path file = Files.write(Path.of(found.fileName()), found.toFile(roster));
@@ -52,7 +52,7 @@ final class MemberNotices implements MemberListener {
 
     private void tellOnce(String subject, String notice) {
         if (told.add(subject)) {
-            System.err.println(Text.printable(notice));
+            System.err.println(SafeText.printable(notice));
         }
     }
 }

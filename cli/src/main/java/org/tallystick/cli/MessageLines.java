@@ -18,7 +18,7 @@ final class MessageLines {
     static byte[] plain(Message message, boolean isTerminal) {
         byte[] value = message.value();
         if (isTerminal || value == null) {
-            return Text.printable(value).getBytes(StandardCharsets.UTF_8);
+            return SafeText.printable(value).getBytes(StandardCharsets.UTF_8);
         }
         var line = new ByteArrayOutputStream(value.length);
         int from = 0;
@@ -64,7 +64,7 @@ final class MessageLines {
         if (bytes == null) {
             json.putNull(name);
         } else {
-            Text.utf8(bytes).ifPresentOrElse(text -> json.put(name, text), () -> json.put(name + "Base64", bytes));
+            SafeText.utf8(bytes).ifPresentOrElse(text -> json.put(name, text), () -> json.put(name + "Base64", bytes));
         }
     }
 }

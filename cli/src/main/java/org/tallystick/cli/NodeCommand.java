@@ -1,10 +1,10 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import org.tallystick.node.Interceptors;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.NodeMain;
 import org.tallystick.node.Preflight;
-import org.tallystick.node.Wiring;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,7 +26,7 @@ final class NodeCommand implements Runnable {
         if (check) {
             System.out.println(Preflight.check(NodeConfig.read(config)));
         } else {
-            NodeMain.run(config, _ -> Wiring.DIRECT);
+            NodeMain.run(config, _ -> Interceptors.DIRECT);
         }
     }
 }

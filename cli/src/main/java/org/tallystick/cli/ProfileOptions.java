@@ -30,7 +30,7 @@ final class ProfileOptions {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            converter = Seconds.class,
+            converter = SecondsConverter.class,
             description = "How long to wait for an answer or an acknowledgement. Default: 30.")
     private Duration timeout = Duration.ofSeconds(30);
 

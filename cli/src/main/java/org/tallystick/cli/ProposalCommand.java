@@ -12,11 +12,11 @@ import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.governance.Audit;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
-import org.tallystick.ledger.governance.Propose;
-import org.tallystick.ledger.governance.Vote;
+import org.tallystick.ledger.governance.GovernanceAudit;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import picocli.CommandLine.Command;
@@ -45,7 +45,7 @@ final class ProposalCommand {
             Decision.State state = ProposalText.stateOf(decision);
             if (!isOnlyOpen || state.isPending()) {
                 long approvals = decision.voices().stream()
-                        .filter(voice -> voice.vote().approves())
+                        .filter(countedVote -> countedVote.vote().approves())
                         .count();
                 table.add(
                         decision.number(),
@@ -58,7 +58,7 @@ final class ProposalCommand {
                                 ? decision.side(true, catalog.roster()).size()
                                 : approvals,
                         decision.voices().size() - approvals,
-                        Text.printable(decision.differences().stream()
+                        SafeText.printable(decision.differences().stream()
                                 .map(difference -> (difference.after() == null
                                                 ? "delete "
                                                 : difference.before() == null ? "add " : "")
@@ -79,13 +79,13 @@ final class ProposalCommand {
     @Command(
             description =
                     "Approve a proposal for your member. It takes effect with the last approval that it needs, but a change of the roster only with `roster enact`.")
-    void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin Acting acting) {
-        acting.vote(number, true);
+    void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signingOptions) {
+        signingOptions.vote(number, true);
     }
 
     @Command(description = "Reject a proposal for good. This takes back your approval, or withdraws your own proposal.")
-    void reject(@Parameters(paramLabel = "NUMBER") int number, @Mixin Acting acting) {
-        acting.vote(number, false);
+    void reject(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signingOptions) {
+        signingOptions.vote(number, false);
     }
 
     @Command(description = "Log a proposal or a vote that was signed elsewhere with --out. Any app can.")
@@ -93,11 +93,11 @@ final class ProposalCommand {
         byte[] signed = Files.readAllBytes(file);
         Function<Governance, CompletableFuture<Decision>> submit;
         try {
-            if (Vote.isTypeOf(signed)) {
-                Vote vote = ByteReader.decode(signed, Vote::read);
-                submit = online -> online.submit(vote);
+            if (MotionVote.isTypeOf(signed)) {
+                MotionVote motionVote = ByteReader.decode(signed, MotionVote::read);
+                submit = online -> online.submit(motionVote);
             } else {
-                Propose proposal = ByteReader.decode(signed, Propose::read);
+                OpenMotion proposal = ByteReader.decode(signed, OpenMotion::read);
                 submit = online -> online.submit(proposal);
             }
         } catch (MalformedException e) {
@@ -105,7 +105,7 @@ final class ProposalCommand {
                     file + " holds no signed proposal or vote (" + e.getMessage() + "), so nothing was sent.");
         }
         try (GovernanceSource source = governance.open()) {
-            Acting.report(submit.apply(source.online()).join(), source);
+            SigningOptions.report(submit.apply(source.online()).join(), source);
         }
     }
 
@@ -120,35 +120,35 @@ final class ProposalCommand {
             @Mixin GovernanceOptions governance)
             throws InvalidProofException {
         Path copy = governance.historyFile();
-        Audit audit;
+        GovernanceAudit governanceAudit;
         if (copy != null && out != null) {
             throw new CommandException("Nothing was done: --out saves the live history, so leave out --history.");
         }
         if (copy != null) {
-            audit = HistoryFile.verify(copy, governance.roster());
+            governanceAudit = GovernanceLogFile.verify(copy, governance.roster());
         } else {
             try (TallyClient client = governance.connect()) {
                 List<CertifiedRange> history =
                         GovernanceSource.valueOf(client.governance().history().join());
-                audit = Audit.of(client.roster(), history);
+                governanceAudit = GovernanceAudit.of(client.roster(), history);
                 if (out != null) {
-                    HistoryFile.write(out, client.roster(), history);
+                    GovernanceLogFile.write(out, client.roster(), history);
                 }
             }
         }
-        print(audit);
+        print(governanceAudit);
     }
 
-    private static void print(Audit audit) {
-        Catalog catalog = audit.catalog();
+    private static void print(GovernanceAudit governanceAudit) {
+        Catalog catalog = governanceAudit.catalog();
         tableOf(catalog, false).print();
         System.out.println();
-        audit.ignored().stream()
+        governanceAudit.ignored().stream()
                 .limit(IGNORED_RECORDS_SHOWN)
                 .forEach(record -> System.out.println("No effect, at height " + record.height() + ", from "
                         + record.loggedBy() + ": " + record.objection() + "."));
-        System.out.println("Verified " + Text.count(audit.records(), "record") + ", of which "
-                + audit.ignored().size() + " had no effect, with every certificate and vote.");
+        System.out.println("Verified " + SafeText.count(governanceAudit.records(), "record") + ", of which "
+                + governanceAudit.ignored().size() + " had no effect, with every certificate and vote.");
         System.out.println("The history ends at height " + catalog.head().height() + " with the hash "
                 + catalog.head().hash() + ".");
     }

@@ -8,7 +8,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Difference;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Prospect;
+import org.tallystick.ledger.governance.MotionEffect;
 
 /** Shows a proposal as a difference, and says where it stands. */
 final class ProposalText {
@@ -38,20 +38,20 @@ final class ProposalText {
         text.append("Fingerprint: ").append(motion.digest()).append('\n');
         if (!motion.reason().isEmpty()) {
             text.append("Reason given: ")
-                    .append(Text.printable(motion.reason()))
+                    .append(SafeText.printable(motion.reason()))
                     .append('\n');
         }
-        Prospect prospect = state == Decision.State.OPEN ? Prospect.of(motion.changes(), catalog) : null;
+        MotionEffect motionEffect = state == Decision.State.OPEN ? MotionEffect.of(motion.changes(), catalog) : null;
         text.append('\n')
-                .append(differences(prospect == null ? decision.differences() : prospect.differences()))
+                .append(differences(motionEffect == null ? decision.differences() : motionEffect.differences()))
                 .append('\n');
-        for (Decision.Voice voice : decision.voices()) {
-            text.append(time(voice.timeMillis()))
+        for (Decision.CountedVote countedVote : decision.voices()) {
+            text.append(time(countedVote.timeMillis()))
                     .append("  ")
-                    .append(voice.voter().name())
-                    .append(voice.vote().approves() ? " approved\n" : " rejected\n");
+                    .append(countedVote.voter().name())
+                    .append(countedVote.vote().approves() ? " approved\n" : " rejected\n");
         }
-        return text.append(prospect == null ? outcome(decision, state) : outlook(decision, prospect, catalog))
+        return text.append(motionEffect == null ? outcome(decision, state) : outlook(decision, motionEffect, catalog))
                 .append('\n')
                 .toString();
     }
@@ -59,22 +59,24 @@ final class ProposalText {
     static String differences(List<Difference> differences) {
         var text = new StringBuilder();
         for (Difference difference : differences) {
-            text.append("  ").append(Text.printable(difference.what())).append('\n');
+            text.append("  ").append(SafeText.printable(difference.what())).append('\n');
             if (difference.before() != null) {
-                text.append("- ").append(Text.printable(difference.before())).append('\n');
+                text.append("- ")
+                        .append(SafeText.printable(difference.before()))
+                        .append('\n');
             }
             text.append("+ ")
-                    .append(Text.printable(Objects.requireNonNullElse(difference.after(), "(deleted)")))
+                    .append(SafeText.printable(Objects.requireNonNullElse(difference.after(), "(deleted)")))
                     .append('\n');
         }
         return text.toString();
     }
 
-    private static String outlook(Decision decision, Prospect prospect, Catalog catalog) {
-        if (prospect.objection() != null) {
-            return "It can no longer be carried out, because " + prospect.objection() + ".";
+    private static String outlook(Decision decision, MotionEffect motionEffect, Catalog catalog) {
+        if (motionEffect.objection() != null) {
+            return "It can no longer be carried out, because " + motionEffect.objection() + ".";
         }
-        return "Nothing has changed yet. It takes the approval of " + prospect.whoCanGrant() + ", and has "
+        return "Nothing has changed yet. It takes the approval of " + motionEffect.whoCanGrant() + ", and has "
                 + decision.side(true, catalog.roster()).size() + ".\nUntil "
                 + time(decision.motion().expiresAtMillis())
                 + ", a member can run: tally proposal approve " + decision.number() + " --authority FILE";
@@ -87,7 +89,7 @@ final class ProposalText {
                         + time(decision.motion().expiresAtMillis()) + ", run: tally roster enact " + decision.number();
             case ENACTED ->
                 "It took effect at governance height " + decision.height() + "."
-                        + (Reseating.isAskedBy(decision.motion())
+                        + (SeatChangeBuilder.isAskedBy(decision.motion())
                                 ? " `tally roster status` shows whether the change is complete."
                                 : "");
             case FAILED -> "It changed nothing, because " + decision.objection() + ".";

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.VerifyingKey;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Limit;
@@ -36,15 +36,15 @@ final class ProposeCommand {
     @Command(
             name = "create-topic",
             description = "Create a topic named MEMBER.NAME. A quorum can let it exceed the limits.")
-    void createTopic(@Mixin NewTopic wanted, @Mixin Proposing proposing) {
-        proposing.propose(wanted.command());
+    void createTopic(@Mixin TopicOptions wanted, @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose(wanted.command());
     }
 
     @Command(
             name = "delete-topic",
             description = "Destroy a topic's messages and retire its name for ever. It takes a quorum.")
-    void deleteTopic(@Parameters(paramLabel = "TOPIC") String topic, @Mixin Proposing proposing) {
-        proposing.propose(new DeleteTopic(topic));
+    void deleteTopic(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose(new DeleteTopic(topic));
     }
 
     @Command(
@@ -55,18 +55,18 @@ final class ProposeCommand {
             @Option(
                             names = "--publishers",
                             paramLabel = "LIST",
-                            converter = Audiences.class,
-                            description = "The whole new list." + Audiences.HELP)
+                            converter = AudienceConverter.class,
+                            description = "The whole new list." + AudienceConverter.HELP)
                     @Nullable
-                    Audience publishers,
+                    AppSet publishers,
             @Option(
                             names = "--readers",
                             paramLabel = "LIST",
-                            converter = Audiences.class,
+                            converter = AudienceConverter.class,
                             description = "The whole new list.")
                     @Nullable
-                    Audience readers,
-            @Mixin Proposing proposing) {
+                    AppSet readers,
+            @Mixin ProposalOptions proposalOptions) {
         var changes = new ArrayList<Change>();
         if (publishers != null) {
             changes.add(new SetAccess(topic, Right.PUBLISH, publishers));
@@ -77,7 +77,7 @@ final class ProposeCommand {
         if (changes.isEmpty()) {
             throw new CommandException("Nothing was proposed. Pass --publishers, --readers or both.");
         }
-        proposing.propose((_, _) -> changes);
+        proposalOptions.propose((_, _) -> changes);
     }
 
     @Command(description = "Change how much of a topic is kept. A member can lengthen that alone in its own namespace.")
@@ -96,8 +96,8 @@ final class ProposeCommand {
                             description = "The limit by size, for each partition. Default: as it is.")
                     @Nullable
                     Long bytes,
-            @Mixin Proposing proposing) {
-        proposing.propose((catalog, _) -> {
+            @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose((catalog, _) -> {
             long present =
                     catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
             return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
@@ -116,10 +116,10 @@ final class ProposeCommand {
                             description = "Whose node it is. Default: your own member's.")
                     @Nullable
                     String owner,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         NodeEntry node = PublicFiles.readNode(file);
-        proposing.propose(
-                (catalog, member) -> Reseating.node(catalog.roster(), owner == null ? member : owner, group, node));
+        proposalOptions.propose((catalog, member) ->
+                SeatChangeBuilder.node(catalog.roster(), owner == null ? member : owner, group, node));
     }
 
     @Command(description = "Change your member's authority key. It takes a quorum, and then `tally roster enact`.")
@@ -131,9 +131,10 @@ final class ProposeCommand {
                             description =
                                     "End all that your earlier keys have issued. Without it, they can still issue more.")
                     boolean voidsCredentials,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         VerifyingKey key = RosterCommand.readAuthority(file).verifyingKey();
-        proposing.propose((catalog, member) -> Reseating.authority(catalog.roster(), member, key, !voidsCredentials));
+        proposalOptions.propose(
+                (catalog, member) -> SeatChangeBuilder.authority(catalog.roster(), member, key, !voidsCredentials));
     }
 
     @Command(
@@ -146,9 +147,9 @@ final class ProposeCommand {
                             description = "The member that has the seat. Its apps' credentials become void.")
                     String leaving,
             @Parameters(index = "1", paramLabel = "MEMBER_FILE", description = "From `tally roster member`.") Path file,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         MemberFile successor = MemberFile.read(file);
-        proposing.propose((catalog, _) -> Reseating.member(catalog.roster(), leaving, successor));
+        proposalOptions.propose((catalog, _) -> SeatChangeBuilder.member(catalog.roster(), leaving, successor));
     }
 
     @Command(description = "Change an agreed limit. It takes a quorum.")
@@ -162,9 +163,9 @@ final class ProposeCommand {
                             defaultValue = "",
                             description = "For this member only. Default: for all without a value of their own.")
                     String member,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         Limit limit = LimitCommand.named(name);
-        proposing.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
+        proposalOptions.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
     }
 
     @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")
@@ -175,9 +176,9 @@ final class ProposeCommand {
                             paramLabel = "RATE",
                             description = "Such as 10MiB/s, or 'unlimited' for the agreed limit.")
                     String rate,
-            @Mixin Proposing proposing) {
+            @Mixin ProposalOptions proposalOptions) {
         long bytesPerSecond = LimitCommand.parse(Limit.APP_RATE, rate);
-        proposing.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
+        proposalOptions.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
     }
 
     @Command(
@@ -197,8 +198,8 @@ final class ProposeCommand {
                             description = "Whose app it is. Default: your own member's.")
                     @Nullable
                     String owner,
-            @Mixin Proposing proposing) {
-        proposing.propose((_, member) ->
+            @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose((_, member) ->
                 List.of(new RetirePublishers(owner == null ? member : owner, app, first, last == null ? first : last)));
     }
 
@@ -209,19 +210,19 @@ final class ProposeCommand {
     void publisherBudget(
             @Parameters(index = "0", paramLabel = "TOPIC") String topic,
             @Parameters(index = "1", paramLabel = "IDS") int budget,
-            @Mixin Proposing proposing) {
-        proposing.propose(new SetPublisherBudget(topic, budget));
+            @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose(new SetPublisherBudget(topic, budget));
     }
 
     @Command(description = "Say which of your own apps may create topics. It takes effect at once.")
     void creators(
             @Parameters(
                             paramLabel = "LIST",
-                            converter = Audiences.class,
+                            converter = AudienceConverter.class,
                             description =
                                     "Such as customs/ops,customs/ci. Your member's name is all its apps, and '' none.")
-                    Audience apps,
-            @Mixin Proposing proposing) {
-        proposing.propose((_, member) -> List.of(new SetCreators(member, apps)));
+                    AppSet apps,
+            @Mixin ProposalOptions proposalOptions) {
+        proposalOptions.propose((_, member) -> List.of(new SetCreators(member, apps)));
     }
 }

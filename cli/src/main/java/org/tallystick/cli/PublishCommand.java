@@ -91,7 +91,7 @@ final class PublishCommand implements Callable<Integer> {
             Files.createDirectories(receipts);
         }
         try (TallyClient client = profile.connect()) {
-            Topics.find(client, topicName, partition);
+            TopicArguments.find(client, topicName, partition);
             PublisherOptions ids =
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =
@@ -99,7 +99,7 @@ final class PublishCommand implements Callable<Integer> {
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
             long acknowledged = awaitOutcomes();
-            System.out.println("Published " + Text.count(acknowledged, "message") + " to " + topicName + ".");
+            System.out.println("Published " + SafeText.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
     }
@@ -116,12 +116,12 @@ final class PublishCommand implements Callable<Integer> {
         if (!isWhole) {
             InputStream in =
                     splitsAnything ? System.in : TextInput.checkedInAdvance(new FileInputStream(FileDescriptor.in));
-            return new Lines(in, Content.MAX_VALUE_BYTES)::next;
+            return new LineSplitter(in, Content.MAX_VALUE_BYTES)::next;
         }
         byte[] value = System.in.readNBytes(Content.MAX_VALUE_BYTES + 1);
         if (value.length > Content.MAX_VALUE_BYTES) {
             throw new CommandException("The input is too large, and nothing was published: a message may have at most "
-                    + Text.count(Content.MAX_VALUE_BYTES, "byte") + ". Publish a reference to it.");
+                    + SafeText.count(Content.MAX_VALUE_BYTES, "byte") + ". Publish a reference to it.");
         }
         return new ArrayDeque<>(List.of(value))::poll;
     }
@@ -175,7 +175,7 @@ final class PublishCommand implements Callable<Integer> {
 
     private String progress(long acknowledged) {
         boolean sentMore = outcomes.stream().anyMatch(Optional::isPresent);
-        return Text.count(acknowledged, "line") + " had been acknowledged."
+        return SafeText.count(acknowledged, "line") + " had been acknowledged."
                 + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
     }
 

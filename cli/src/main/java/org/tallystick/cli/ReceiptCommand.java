@@ -34,7 +34,7 @@ final class ReceiptCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (TallyClient client = profile.connect()) {
-            Topics.find(client, topic, partition);
+            TopicArguments.find(client, topic, partition);
             var place = new TopicPartition(topic, partition);
             Receipt receipt = client.receiptAt(place, offset).join().orElseThrow(() -> {
                 LogSpan span = client.span(place).join();

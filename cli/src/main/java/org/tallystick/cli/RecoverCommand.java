@@ -61,7 +61,7 @@ final class RecoverCommand {
         NodeRecovery node = nodeOf(config, folder);
         long bytes = node.supply();
         System.out.println(
-                "Wrote " + node.batchesFile() + ", " + Text.count(bytes, "byte") + ". Send it to every member.");
+                "Wrote " + node.batchesFile() + ", " + SafeText.count(bytes, "byte") + ". Send it to every member.");
     }
 
     @Command(
@@ -133,12 +133,12 @@ final class RecoverCommand {
         List<Integer> missing = plan.missingIn(roster);
         var lines = new ArrayList<>(List.of(
                 "Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint(),
-                "  Signed by: " + Text.memberNames(roster, signers)
+                "  Signed by: " + SafeText.memberNames(roster, signers)
                         + (roster.epoch() == whenLogged.epoch()
                                 ? ""
                                 : ", with the keys of epoch " + roster.epoch()
                                         + ", not all of which were still in use when it was recorded"),
-                "  Missing reports: " + (missing.isEmpty() ? "none" : Text.memberNames(roster, missing)),
+                "  Missing reports: " + (missing.isEmpty() ? "none" : SafeText.memberNames(roster, missing)),
                 "  Partitions with a loss: " + plan.lossCount()));
         for (RecoveryPlan.Loss loss : plan.losses()) {
             String topic = catalog.topicOf(loss.partition())
@@ -158,6 +158,6 @@ final class RecoverCommand {
     }
 
     private static NodeRecovery nodeOf(Path config, Path folder) {
-        return new NodeRecovery(NodeConfig.read(config), folder, note -> System.err.println(Text.printable(note)));
+        return new NodeRecovery(NodeConfig.read(config), folder, note -> System.err.println(SafeText.printable(note)));
     }
 }

@@ -112,7 +112,7 @@ final class RecoverSignCommand implements Callable<Integer> {
 
     /** A receipt can only show a loss, so a bad one is no reason to refuse. */
     private static void leaveOut(Path receipt, String reason) {
-        System.err.println(Text.printable(receipt + " is left out, because " + reason + "."));
+        System.err.println(SafeText.printable(receipt + " is left out, because " + reason + "."));
     }
 
     private static void show(RecoveryReview review, Roster roster) {
@@ -125,7 +125,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                     plan.reporter(member)
                             .map(reporter -> reporter.report().toString())
                             .orElse("-"),
-                    Text.printable(review.shortcomings().getOrDefault(member, "")));
+                    SafeText.printable(review.shortcomings().getOrDefault(member, "")));
         }
         table.print();
         review.losses().forEach(loss -> System.out.println(RecoverCommand.describe(loss)));
@@ -140,7 +140,8 @@ final class RecoverSignCommand implements Callable<Integer> {
         if (!strayed.isEmpty()) {
             throw new CommandException(
                     "Nothing was signed, because the nodes of these hold batches that an earlier"
-                            + " recovery gave up, and could not enact this one: " + Text.memberNames(roster, strayed)
+                            + " recovery gave up, and could not enact this one: "
+                            + SafeText.memberNames(roster, strayed)
                             + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/recovery.md.");
         }
         if (review.shortcomings().containsKey(signer)) {
@@ -158,7 +159,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                 .map(name -> ProfileOptions.memberNamed(roster, name))
                 .toList());
         if (!unnamed.isEmpty()) {
-            String names = Text.memberNames(roster, unnamed);
+            String names = SafeText.memberNames(roster, unnamed);
             throw new CommandException(
                     "Nothing was signed, because the plan may lose acknowledged messages that these hold: " + names
                             + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"

@@ -68,7 +68,7 @@ final class RosterChangeCommands {
 
         private Enactment enactmentIn(Catalog catalog) {
             Decision decision = ProposalText.numbered(number, catalog);
-            if (!Reseating.isAskedBy(decision.motion())) {
+            if (!SeatChangeBuilder.isAskedBy(decision.motion())) {
                 throw new CommandException(
                         "Proposal " + number + " does not change the roster, so it needs no enacting.");
             }
@@ -147,7 +147,7 @@ final class RosterChangeCommands {
         @Option(
                 names = "--wait",
                 paramLabel = "SECONDS",
-                converter = Seconds.class,
+                converter = SecondsConverter.class,
                 description = "Wait so long for it to be.")
         private Duration patience = Duration.ZERO;
 

@@ -165,7 +165,7 @@ final class RosterCommand {
         for (int group = 0; group < roster.groups().size(); group++) {
             NodeEntry node = roster.group(group).node(member);
             // An address is another member's text, and could otherwise redraw the screen.
-            System.out.println(Text.printable("  node in group " + group + ": peers " + node.peerAddress()
+            System.out.println(SafeText.printable("  node in group " + group + ": peers " + node.peerAddress()
                     + ", clients " + node.clientAddress()));
             System.out.println("    signing key    " + node.keys().signing());
             System.out.println("    agreement key  " + node.keys().agreement());

@@ -155,20 +155,21 @@ final class StatusCommand implements Callable<Integer> {
                     node.member() < status.ledBy().size() ? status.ledBy().get(node.member()) : "?",
                     status.leaderChanges(),
                     status.counters().getOrDefault("clients.connections", 0L),
-                    Upkeep.freeSpace(status),
-                    Upkeep.scrub(status));
+                    MaintenanceText.freeSpace(status),
+                    MaintenanceText.scrub(status));
         }
         table.print();
         for (MemberStatus node : nodes) {
             String name = node.memberName() + (roster.groups().size() > 1 ? " in group " + node.group() : "");
             Stream.concat(
                             hearsay(roster, node, nodes).remarks(node.status() != null).stream(),
-                            Stream.ofNullable(node.status()).flatMap(status -> Upkeep.remarks(status).stream()))
+                            Stream.ofNullable(node.status())
+                                    .flatMap(status -> MaintenanceText.remarks(status).stream()))
                     .forEach(remark -> System.out.println(name + " " + remark));
         }
     }
 
-    private static Hearsay hearsay(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
-        return Hearsay.about(node, nodes, roster.group(node.group()).maxFaulty());
+    private static PeerOpinions hearsay(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
+        return PeerOpinions.about(node, nodes, roster.group(node.group()).maxFaulty());
     }
 }

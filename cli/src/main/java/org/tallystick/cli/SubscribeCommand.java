@@ -44,7 +44,7 @@ final class SubscribeCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "TIME",
-            converter = Moment.class,
+            converter = TimeConverter.class,
             description = "Start at this certified time, such as 2027-01-31T09:00:00Z, or this long ago, such as 15m.")
     private @Nullable Long sinceMillis;
 
@@ -59,7 +59,7 @@ final class SubscribeCommand implements Callable<Integer> {
     @Option(
             names = "--idle",
             paramLabel = "SECONDS",
-            converter = Seconds.class,
+            converter = SecondsConverter.class,
             description = "Exit once no message has come for this long. It is a failure if --max was not reached.")
     private @Nullable Duration idle;
 
@@ -90,7 +90,7 @@ final class SubscribeCommand implements Callable<Integer> {
         try (TallyClient client = profile.connect();
                 Subscriber subscriber = client.newSubscriber();
                 SavedPositions saved = group == null ? null : client.savedPositions(group)) {
-            Topic topic = Topics.find(client, topicName, partition);
+            Topic topic = TopicArguments.find(client, topicName, partition);
             if (saved != null) {
                 saved.resume(subscriber, topic, start).join();
             } else if (partition == null) {
@@ -145,7 +145,7 @@ final class SubscribeCommand implements Callable<Integer> {
                 if (max == Long.MAX_VALUE) {
                     return;
                 }
-                throw new CommandException("Only " + printed + " of " + Text.count(max, "message") + " came.");
+                throw new CommandException("Only " + printed + " of " + SafeText.count(max, "message") + " came.");
             }
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
             for (Message message : taken) {

@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.gateway.wire.ServedElsewhere;
+import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.transport.config.ConfigException;
 import picocli.CommandLine;
@@ -71,7 +71,7 @@ public final class Tally {
     private static int report(Throwable failure, PrintWriter err) {
         Throwable cause = unwrap(failure);
         switch (cause) {
-            case CommandException _, ClientException _, ConfigException _, ServedElsewhere _ ->
+            case CommandException _, ClientException _, ConfigException _, ServedElsewhereException _ ->
                 err.println("tally: " + cause.getMessage());
             case MalformedException _ -> err.println("tally: Nothing was done, because " + cause.getMessage() + ".");
             case IOException io -> err.println("tally: " + CommandException.describe(io));

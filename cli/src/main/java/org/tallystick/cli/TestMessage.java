@@ -13,7 +13,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -36,7 +36,7 @@ final class TestMessage {
         int groups = client.roster().groups().size();
         String name = member + ".status-" + groups;
         try {
-            Topic topic = foundOrCreated(client, name, Audience.of(member), groups);
+            Topic topic = foundOrCreated(client, name, AppSet.of(member), groups);
             if (!topic.groups().contains(group)) {
                 throw notAcknowledged(group, name + " has no partition there.");
             }
@@ -57,7 +57,7 @@ final class TestMessage {
         return name;
     }
 
-    private static Topic foundOrCreated(TallyClient client, String name, Audience own, int groups) {
+    private static Topic foundOrCreated(TallyClient client, String name, AppSet own, int groups) {
         var creation = new CreateTopic(name, groups, RETENTION, false, groups, new Access(own, own));
         return client.topic(name)
                 .exceptionallyCompose(error -> is(Failure.NO_SUCH_TOPIC, error)

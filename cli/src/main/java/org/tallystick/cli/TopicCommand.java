@@ -17,13 +17,13 @@ import picocli.CommandLine.Mixin;
         synopsisSubcommandLabel = "COMMAND")
 final class TopicCommand {
     @Command(description = "Create a topic. It succeeds if the topic already exists just as asked.")
-    void create(@Mixin NewTopic wanted, @Mixin ProfileOptions profile) {
+    void create(@Mixin TopicOptions wanted, @Mixin ProfileOptions profile) {
         CreateTopic request = wanted.command();
         String name = request.name();
         try (TallyClient client = profile.connect()) {
             TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
-            String shape = Text.count(topic.partitionCount(), "partition") + " and retention "
+            String shape = SafeText.count(topic.partitionCount(), "partition") + " and retention "
                     + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "")
                     + (topic.access().equals(Access.OPEN)
                             ? ""

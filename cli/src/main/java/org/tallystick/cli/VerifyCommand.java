@@ -29,7 +29,7 @@ final class VerifyCommand implements Callable<Integer> {
         Roster roster = RosterFile.read(rosterFile);
         int failures = 0;
         for (Path file : files) {
-            failures += Verdicts.print(file, roster, asJson) ? 0 : 1;
+            failures += VerdictText.print(file, roster, asJson) ? 0 : 1;
         }
         return failures == 0 ? 0 : 1;
     }

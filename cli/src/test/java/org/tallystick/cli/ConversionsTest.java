@@ -30,31 +30,33 @@ class ConversionsTest {
         for (String age : List.of("30", "1M", "-1d", "1.5h", "999999999999999999d")) {
             assertThatThrownBy(() -> Units.MILLIS.parse(age)).hasMessageContaining("an age such as");
         }
-        assertThatThrownBy(() -> new Moment().convert("2027-01-31T09:00")).hasMessageContaining("neither");
-        assertThat(new Moment().convert("1970-01-01T01:00:01+01:00")).isEqualTo(1000);
+        assertThatThrownBy(() -> new TimeConverter().convert("2027-01-31T09:00"))
+                .hasMessageContaining("neither");
+        assertThat(new TimeConverter().convert("1970-01-01T01:00:01+01:00")).isEqualTo(1000);
     }
 
     @Test
     void anotherOrganizationsTextCannotPassForOurOwnOutput() {
-        assertThat(Text.printable("ok\nVALID \033[2J" + (char) 0x202e)).isEqualTo("ok\\nVALID \\u001b[2J\\u202e");
+        assertThat(SafeText.printable("ok\nVALID \033[2J" + (char) 0x202e)).isEqualTo("ok\\nVALID \\u001b[2J\\u202e");
     }
 
     @Test
     void aLineMayBeAsLongAsTheLimitAndNoLonger() throws IOException {
         String input = "x".repeat(100_000) + "\n\n" + "y".repeat(100_001);
-        var lines = new Lines(new ByteArrayInputStream(input.getBytes(StandardCharsets.US_ASCII)), 100_000);
+        var lineSplitter =
+                new LineSplitter(new ByteArrayInputStream(input.getBytes(StandardCharsets.US_ASCII)), 100_000);
 
-        assertThat(lines.next()).hasSize(100_000);
-        assertThat(lines.next()).isEmpty();
-        assertThatThrownBy(lines::next).hasMessageContaining("too large");
+        assertThat(lineSplitter.next()).hasSize(100_000);
+        assertThat(lineSplitter.next()).isEmpty();
+        assertThatThrownBy(lineSplitter::next).hasMessageContaining("too large");
     }
 
     @Test
     void statusRemarksOnlyOnWhatNeedsAttention() {
         var troubles = Map.of("rebuild.batches-behind", 12_000L, "disk.refusing", 1L, "scrub.repaired", 2L);
 
-        assertThat(Upkeep.remarks(status(Standing.CURRENT, Map.of()))).isEmpty();
-        assertThat(String.join(" ", Upkeep.remarks(status(Standing.CATCHING_UP, troubles))))
+        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, Map.of()))).isEmpty();
+        assertThat(String.join(" ", MaintenanceText.remarks(status(Standing.CATCHING_UP, troubles))))
                 .contains("left to fetch: 12,000", "nearly full disk", "2 ranges repaired");
     }
 

@@ -26,10 +26,10 @@ class TextInputTest {
     void noLineIsGivenOutFromWhatWasReadTogetherWithBinaryBytes() {
         // A PDF's first lines, a protobuf that is valid UTF-8, UTF-16, and a character that never ends.
         for (String hex : List.of("255044460a25e2e3cfd30a", "0a03616263", "61000a00", "61e282")) {
-            var lines = new Lines(
+            var lineSplitter = new LineSplitter(
                     new TextInput(new ByteArrayInputStream(HexFormat.of().parseHex(hex))), 100);
 
-            assertThatThrownBy(lines::next).as(hex).hasMessageContaining("--whole");
+            assertThatThrownBy(lineSplitter::next).as(hex).hasMessageContaining("--whole");
         }
     }
 }

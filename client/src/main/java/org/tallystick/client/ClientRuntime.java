@@ -23,12 +23,12 @@ public final class ClientRuntime implements AutoCloseable {
     private final ThreadPoolExecutor helpers;
 
     private final Transport transport;
-    private final List<Timers> timers;
+    private final List<SharedTimers> timers;
     private final Set<TallyClient> clients = ConcurrentHashMap.newKeySet();
 
     public ClientRuntime(int threads) {
         transport = new Transport("tallystick-client", threads);
-        timers = transport.loops().stream().map(Timers::new).toList();
+        timers = transport.loops().stream().map(SharedTimers::new).toList();
         int helperCount =
                 Math.max(threads, Math.min(MAX_HELPERS, Runtime.getRuntime().availableProcessors()));
         helpers = new ThreadPoolExecutor(
@@ -64,14 +64,14 @@ public final class ClientRuntime implements AutoCloseable {
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
         Loop loop = transport.nextLoop();
-        var driver = new Driver(
+        var engineDriver = new EngineDriver(
                 transport,
                 timers.get(loop.index()),
                 ownsRuntime ? transport.nextLoop() : loop,
                 helpers,
                 identity,
                 options);
-        var client = new TallyClient(this, ownsRuntime, identity, driver);
+        var client = new TallyClient(this, ownsRuntime, identity, engineDriver);
         clients.add(client);
         return client;
     }
@@ -105,7 +105,7 @@ public final class ClientRuntime implements AutoCloseable {
         if (isOwnThread()) {
             closed.thenRun(transport::close);
         } else {
-            Waiting.atMost(closed, Waiting.CLOSE_WAIT);
+            CloseWait.atMost(closed, CloseWait.CLOSE_WAIT);
             transport.close();
         }
     }

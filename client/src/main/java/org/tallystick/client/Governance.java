@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.Reading;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
@@ -16,8 +16,8 @@ import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Propose;
-import org.tallystick.ledger.governance.Vote;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -30,21 +30,21 @@ public final class Governance {
     public static final Duration USUAL_VALIDITY = Duration.ofDays(14);
 
     private final TallyClient client;
-    private final Driver driver;
+    private final EngineDriver engineDriver;
 
-    Governance(TallyClient client, Driver driver) {
+    Governance(TallyClient client, EngineDriver engineDriver) {
         this.client = client;
-        this.driver = driver;
+        this.engineDriver = engineDriver;
     }
 
     /** Works something out from the latest catalog. The function runs on the client's thread, and must not keep the catalog. */
-    public <T> CompletableFuture<Reading<T>> read(Function<Catalog, T> reader) {
-        return client.call(() -> driver.engine.motions().read(reader));
+    public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader) {
+        return client.call(() -> engineDriver.engine.admin().read(reader));
     }
 
     /** The whole log with its certificates, for {@link Audit}. The client keeps it in memory from then on. */
-    public CompletableFuture<Reading<List<CertifiedRange>>> history() {
-        return client.call(() -> driver.engine.motions().history());
+    public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
+        return client.call(() -> engineDriver.engine.admin().history());
     }
 
     public CompletableFuture<Decision> propose(SigningKey authority, String reason, Change... changes) {
@@ -57,7 +57,7 @@ public final class Governance {
         long nonce = new SecureRandom().nextLong();
         long expiresAtMillis = System.currentTimeMillis() + validity.toMillis();
         return read(Catalog::roster)
-                .thenCompose(roster -> submit(Propose.sign(
+                .thenCompose(roster -> submit(OpenMotion.sign(
                         roster.value().exchange(),
                         authority,
                         new Motion(memberOf(authority, roster.value()), nonce, expiresAtMillis, reason, changes))));
@@ -66,28 +66,28 @@ public final class Governance {
     /** @param motion the {@link Motion#digest} of what the member has looked at */
     public CompletableFuture<Decision> vote(SigningKey authority, Digest motion, boolean approves) {
         return read(Catalog::roster)
-                .thenCompose(roster -> submit(Vote.sign(
+                .thenCompose(roster -> submit(MotionVote.sign(
                         roster.value().exchange(), authority, motion, memberOf(authority, roster.value()), approves)));
     }
 
     /** For a proposal that was signed elsewhere. */
-    public CompletableFuture<Decision> submit(Propose signed) {
-        return client.call(() -> driver.engine.motions().propose(signed));
+    public CompletableFuture<Decision> submit(OpenMotion signed) {
+        return client.call(() -> engineDriver.engine.admin().propose(signed));
     }
 
     /** For a vote that was signed elsewhere. */
-    public CompletableFuture<Decision> submit(Vote signed) {
-        return client.call(() -> driver.engine.motions().vote(signed));
+    public CompletableFuture<Decision> submit(MotionVote signed) {
+        return client.call(() -> engineDriver.engine.admin().vote(signed));
     }
 
     /** Begins the epoch that a passed proposal asks for. Any app may. A node whose keys it retires stops at once. */
     public CompletableFuture<Roster> enact(Enactment approved) {
-        return client.call(() -> driver.engine.motions().enact(approved));
+        return client.call(() -> engineDriver.engine.admin().enact(approved));
     }
 
     /** Puts an enacted recovery in the governance log. The record is long, so connect as a member's courier. */
     public CompletableFuture<ApprovedRecovery> record(ApprovedRecovery recovery) {
-        return client.call(() -> driver.engine.motions().record(recovery));
+        return client.call(() -> engineDriver.engine.admin().record(recovery));
     }
 
     private static int memberOf(SigningKey authority, Roster roster) {

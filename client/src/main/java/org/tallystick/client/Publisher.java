@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.Pending;
+import org.tallystick.client.engine.PendingMessage;
 import org.tallystick.client.engine.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
@@ -24,7 +24,7 @@ public final class Publisher implements AutoCloseable {
     private static final Duration DEFAULT_CLOSE_WAIT = Duration.ofSeconds(30);
 
     private final TallyClient client;
-    private final Driver driver;
+    private final EngineDriver engineDriver;
     private final AppId app;
     private final PublisherOptions options;
     private final SendBuffer buffer;
@@ -34,13 +34,13 @@ public final class Publisher implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    Publisher(TallyClient client, Driver driver, AppId app, PublisherOptions options) {
+    Publisher(TallyClient client, EngineDriver engineDriver, AppId app, PublisherOptions options) {
         this.client = client;
-        this.driver = driver;
+        this.engineDriver = engineDriver;
         this.app = app;
         this.options = options;
         this.buffer = new SendBuffer(options.bufferBytes());
-        driver.submit(() -> engine = driver.engine.newPublisher(options, buffer::release));
+        engineDriver.submit(() -> engine = engineDriver.engine.newPublisher(options, buffer::release));
     }
 
     private PublisherEngine engine() {
@@ -73,25 +73,25 @@ public final class Publisher implements AutoCloseable {
     }
 
     private Optional<CompletableFuture<Receipt>> offer(OutgoingMessage message, Duration wait) {
-        Pending pending;
+        PendingMessage pendingMessage;
         try {
-            pending = Pending.of(message, options.compression());
+            pendingMessage = PendingMessage.of(message, options.compression());
         } catch (ClientException tooLarge) {
             return Optional.of(CompletableFuture.failedFuture(tooLarge));
         }
-        if (!buffer.take(pending.costBytes(), wait)) {
+        if (!buffer.take(pendingMessage.costBytes(), wait)) {
             return Optional.empty();
         }
         if (isClosed || client.isClosing()) {
-            buffer.release(pending.costBytes());
+            buffer.release(pendingMessage.costBytes());
             return Optional.of(CompletableFuture.failedFuture(TallyClient.closedError()));
         }
-        driver.submit(() -> engine().send(pending));
+        engineDriver.submit(() -> engine().send(pendingMessage));
         if (client.isClosing()) {
             // The client's thread may have ended before it saw the message.
-            client.whenClosed(() -> pending.receipt().completeExceptionally(TallyClient.closedError()));
+            client.whenClosed(() -> pendingMessage.receipt().completeExceptionally(TallyClient.closedError()));
         }
-        return Optional.of(pending.receipt());
+        return Optional.of(pendingMessage.receipt());
     }
 
     /**
@@ -106,18 +106,19 @@ public final class Publisher implements AutoCloseable {
         if (firstSequence != null && firstSequence >>> 61 != 0) {
             throw new IllegalArgumentException(firstSequence + " is not a sequence number");
         }
-        List<Pending> messages = Pending.together(partition, firstSequence, contents, options.compression());
+        List<PendingMessage> messages =
+                PendingMessage.together(partition, firstSequence, contents, options.compression());
         if (isClosed || client.isClosing()) {
             throw TallyClient.closedError();
         }
         var receipts = new ArrayList<CompletableFuture<Receipt>>(messages.size());
         long bytes = 0;
-        for (Pending message : messages) {
+        for (PendingMessage message : messages) {
             receipts.add(message.receipt());
             bytes += message.costBytes();
         }
         buffer.takeAnyway(bytes);
-        driver.submit(() -> messages.forEach(engine()::send));
+        engineDriver.submit(() -> messages.forEach(engine()::send));
         if (client.isClosing()) {
             client.whenClosed(
                     () -> receipts.forEach(receipt -> receipt.completeExceptionally(TallyClient.closedError())));
@@ -136,7 +137,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     CompletableFuture<Optional<Receipt>> takeOver(TopicPartition partition, Content ifNone) {
-        return client.call(() -> driver.engine.queries().takeOver(partition, engine(), ifNone));
+        return client.call(() -> engineDriver.engine.queries().takeOver(partition, engine(), ifNone));
     }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
@@ -148,21 +149,21 @@ public final class Publisher implements AutoCloseable {
     public void close(Duration wait) {
         isClosed = true;
         if (client.mayBlock()) {
-            Waiting.atMost(flush(), wait);
+            CloseWait.atMost(flush(), wait);
         }
         CompletableFuture<Void> closed = client.call(() -> {
             engine().close();
             return engine().flush();
         });
         if (client.mayBlock()) {
-            Waiting.atMost(closed, Waiting.CLOSE_WAIT);
+            CloseWait.atMost(closed, CloseWait.CLOSE_WAIT);
         }
     }
 
     /** Fails the messages that are left, and never waits. */
     public void abort() {
         isClosed = true;
-        driver.submit(() -> engine().close());
+        engineDriver.submit(() -> engine().close());
     }
 
     /** Waits up to 30 seconds. */

@@ -19,7 +19,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -64,7 +64,7 @@ public final class Register implements AutoCloseable {
     }
 
     private CompletableFuture<Topic> createTopic() {
-        Audience own = Audience.of(member);
+        AppSet own = AppSet.of(member);
         return client.createTopic(new CreateTopic(topic, PARTITIONS, Retention.DEFAULT, false, 1, new Access(own, own)))
                 .thenApply(TopicCreation::topic);
     }

@@ -25,10 +25,10 @@ public final class Subscriber implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Subscriber.class.getName());
 
     private final TallyClient client;
-    private final Driver driver;
+    private final EngineDriver engineDriver;
     private final @Nullable MessageHandler handler;
-    private final Inbox inbox = new Inbox(this::updateFlow);
-    private final Runnable closer = inbox::close;
+    private final PollBuffer pollBuffer = new PollBuffer(this::updateFlow);
+    private final Runnable closer = pollBuffer::close;
     private final Map<TopicPartition, Position> positions = new ConcurrentHashMap<>();
 
     /** Seeks that the engine has not seen yet. What it hands over meanwhile is from the old place. */
@@ -39,12 +39,12 @@ public final class Subscriber implements AutoCloseable {
 
     private volatile boolean isPaused;
 
-    Subscriber(TallyClient client, Driver driver, @Nullable MessageHandler handler) {
+    Subscriber(TallyClient client, EngineDriver engineDriver, @Nullable MessageHandler handler) {
         this.client = client;
-        this.driver = driver;
+        this.engineDriver = engineDriver;
         this.handler = handler;
         client.whenClosed(closer);
-        driver.submit(() -> engine = driver.engine.newSubscriber(new Receiver()));
+        engineDriver.submit(() -> engine = engineDriver.engine.newSubscriber(new Receiver()));
     }
 
     private SubscriberEngine engine() {
@@ -84,7 +84,7 @@ public final class Subscriber implements AutoCloseable {
             Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
         synchronized (seeking) {
             seeking.add(partitions);
-            inbox.discard(partitions);
+            pollBuffer.discard(partitions);
             positions.keySet().removeIf(partitions);
         }
         return client.call(() -> {
@@ -117,7 +117,7 @@ public final class Subscriber implements AutoCloseable {
             throw new IllegalStateException("This subscriber's messages go to its handler");
         }
         try {
-            List<Message> messages = inbox.poll(client.mayBlock() ? wait : Duration.ZERO);
+            List<Message> messages = pollBuffer.poll(client.mayBlock() ? wait : Duration.ZERO);
             messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter()));
             return messages;
         } catch (ClientException e) {
@@ -132,13 +132,13 @@ public final class Subscriber implements AutoCloseable {
     }
 
     public void pause(TopicPartition partition) {
-        inbox.pause(partition);
-        driver.submit(() -> engine().pause(partition));
+        pollBuffer.pause(partition);
+        engineDriver.submit(() -> engine().pause(partition));
     }
 
     public void resume(TopicPartition partition) {
-        inbox.resume(partition);
-        driver.submit(() -> engine().resume(partition));
+        pollBuffer.resume(partition);
+        engineDriver.submit(() -> engine().resume(partition));
     }
 
     /** Stays connected, and takes nothing. */
@@ -152,13 +152,13 @@ public final class Subscriber implements AutoCloseable {
 
     private void setPaused(boolean paused) {
         isPaused = paused;
-        inbox.setPaused(paused);
+        pollBuffer.setPaused(paused);
         updateFlow();
     }
 
     private void updateFlow() {
-        driver.submit(() -> {
-            if (isPaused || inbox.isFull()) {
+        engineDriver.submit(() -> {
+            if (isPaused || pollBuffer.isFull()) {
                 engine().pauseAll();
             } else {
                 engine().resumeAll();
@@ -168,9 +168,9 @@ public final class Subscriber implements AutoCloseable {
 
     @Override
     public void close() {
-        inbox.close();
+        pollBuffer.close();
         client.forget(closer);
-        driver.submit(() -> engine().close());
+        engineDriver.submit(() -> engine().close());
     }
 
     private final class Receiver implements MessageHandler {
@@ -190,7 +190,7 @@ public final class Subscriber implements AutoCloseable {
                     return;
                 }
                 if (handler == null) {
-                    inbox.add(new Inbox.Item(message, gap));
+                    pollBuffer.add(new PollBuffer.Item(message, gap));
                     return;
                 }
                 positions.put(after.topicPartition(), after);
@@ -213,7 +213,7 @@ public final class Subscriber implements AutoCloseable {
         @Override
         public void onError(ClientException error) {
             if (handler == null) {
-                inbox.add(error);
+                pollBuffer.add(error);
             } else {
                 handler.onError(error);
             }

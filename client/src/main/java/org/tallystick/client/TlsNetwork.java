@@ -10,14 +10,14 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.Loop;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 
 /** The engine's connections, as frames over mutual TLS. */
 final class TlsNetwork implements Network {
     private final Transport transport;
     private final Loop loop;
-    private final org.tallystick.transport.Identity self;
+    private final org.tallystick.transport.LocalIdentity self;
     private final BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers;
 
     TlsNetwork(
@@ -27,7 +27,7 @@ final class TlsNetwork implements Network {
             BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
-        this.self = org.tallystick.transport.Identity.ofApp(
+        this.self = org.tallystick.transport.LocalIdentity.ofApp(
                 identity.roster(), identity.credential(), identity.keys().signing());
         this.readers = readers;
     }
@@ -50,7 +50,11 @@ final class TlsNetwork implements Network {
     @Override
     public Network.Connection connect(int group, int member, Receiver receiver) {
         var connection = transport.connect(
-                loop, self, new Peer.Node(group, member), LinkLimits.CLIENT, readers.apply(this::roster, receiver));
+                loop,
+                self,
+                new RemoteIdentity.Node(group, member),
+                LinkLimits.CLIENT,
+                readers.apply(this::roster, receiver));
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {

@@ -5,7 +5,7 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.ledger.log.Limits;
 
 /**
- * Ends the {@link Custody} of batches in partitions where nothing happens any more, so that no later view or certificate will. A
+ * Ends the {@link UncertifiedBytes} of batches in partitions where nothing happens any more, so that no later view or certificate will. A
  * batch that no quorum is known to have prepared is let go. A lock cannot be, so it is shown to the others, who then have the same
  * reason to change the view and certify it.
  */
@@ -19,7 +19,7 @@ final class AbandonedBatches {
 
     private final Context context;
     private final Partitions partitions;
-    private final Pacer showing = new Pacer(() -> 1, 1);
+    private final TokenBucket showing = new TokenBucket(() -> 1, 1);
     private int cursor;
 
     AbandonedBatches(Context context, Partitions partitions) {
@@ -43,20 +43,20 @@ final class AbandonedBatches {
 
     /** Votes count only in an open round, and a round is open for a limited time. A view's base waits as long for its round. */
     private boolean awaitsVotes(Partition partition) {
-        long since = partition.awaitsFirstProposal() ? partition.timers.viewEnteredAt : partition.preparedAt();
+        long since = partition.awaitsFirstProposal() ? partition.partitionTimes.viewEnteredAt : partition.preparedAt();
         return context.since(since) <= Rounds.LIFETIME_MICROS;
     }
 
     private void showLockIfStuck(Partition partition) {
-        long since = partition.timers.unfinishedSince;
+        long since = partition.partitionTimes.unfinishedSince;
         if (since == Context.NEVER
-                || context.since(Math.max(since, partition.ballots().lockShownAt)) < Rounds.LIFETIME_MICROS
+                || context.since(Math.max(since, partition.viewVotes().lockShownAt)) < Rounds.LIFETIME_MICROS
                 || context.now < showing.nextAt()) {
             return;
         }
         LockChain lock = partition.lockChainAbove(partition.certifiedHeight());
         if (lock != null && !lock.batches().isEmpty()) {
-            partition.ballots().lockShownAt = context.now;
+            partition.viewVotes().lockShownAt = context.now;
             showing.spend(context.now, Math.max(MIN_SHOWN_BYTES, lock.batchBytes()) / SHOWN_BYTES_PER_MICRO);
             context.effects.broadcast(lock);
         }

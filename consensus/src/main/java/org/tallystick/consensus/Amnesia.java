@@ -48,7 +48,7 @@ final class Amnesia {
 
     /** True until the end of the amnesia is on the disk. A restart before then forgets every partition again. */
     boolean isRejoining() {
-        return isPresent || context.outbox.flushesDone() < endedByFlush;
+        return isPresent || context.groupCommit.flushesDone() < endedByFlush;
     }
 
     /** An old disk looks healthy from inside. Only a peer can show, by this node's own signature, that there was more. */
@@ -62,7 +62,7 @@ final class Amnesia {
                         + " has shown. It will catch up, then rejoin each partition before it votes there.");
                 begin();
             }
-            context.outbox.raiseCounter(seen.counter());
+            context.groupCommit.raiseCounter(seen.counter());
         }
         vouching.set(member);
         if (!context.isDiskVouchedFor && vouching.cardinality() + 1 >= context.seat.quorum()) {
@@ -74,7 +74,7 @@ final class Amnesia {
     private void begin() {
         wasFound = true;
         isPresent = true;
-        context.outbox.record(new JournalRecord.Amnesia(true));
+        context.groupCommit.record(new JournalRecord.Amnesia(true));
         partitions.mayLackGovernance = !context.seat.ordersGovernance();
         for (Partition partition : partitions.all()) {
             partition.hasForgotten = true;
@@ -91,12 +91,12 @@ final class Amnesia {
             return;
         }
         var nonce = new Statement.Echo(context.self(), context.boot);
-        long covered = partition.ballots().reportsFor(partition.view()).stream()
+        long covered = partition.viewVotes().reportsFor(partition.view()).stream()
                 .filter(signed -> signed.signer() != context.self())
                 .map(Signed::statement)
-                .filter(report -> report.echoes().contains(nonce))
-                .filter(report -> report.lock().height() <= partition.certifiedHeight()
-                        || !report.lock().outranks(partition.lock().leaf()))
+                .filter(viewChange -> viewChange.echoes().contains(nonce))
+                .filter(viewChange -> viewChange.lock().height() <= partition.certifiedHeight()
+                        || !viewChange.lock().outranks(partition.lock().leaf()))
                 .count();
         if (covered >= context.seat.quorum()) {
             partition.hasForgotten = false;
@@ -128,8 +128,8 @@ final class Amnesia {
         } else if (isDone) {
             isPresent = false;
             askedAt.clear();
-            context.outbox.record(new JournalRecord.Amnesia(false));
-            endedByFlush = context.outbox.flushOfLatestRecord();
+            context.groupCommit.record(new JournalRecord.Amnesia(false));
+            endedByFlush = context.groupCommit.flushOfLatestRecord();
             context.effects.note("This node has rejoined every partition and votes again.");
         }
     }

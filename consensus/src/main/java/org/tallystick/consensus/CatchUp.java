@@ -39,20 +39,20 @@ final class CatchUp {
     private final Partitions partitions;
     private final HeightTable certified;
     private final Peers peers;
-    private final Settlement settlement;
+    private final Certification certification;
     private final List<Source> sources;
-    private final CatchUpPace pace;
+    private final CatchUpThrottle pace;
     private long lastQueryId;
     private int firstToAsk;
     private long bytesFetched;
 
-    CatchUp(Context context, Partitions partitions, HeightTable certified, Peers peers, Settlement settlement) {
+    CatchUp(Context context, Partitions partitions, HeightTable certified, Peers peers, Certification certification) {
         this.context = context;
         this.partitions = partitions;
         this.certified = certified;
         this.peers = peers;
-        this.settlement = settlement;
-        pace = new CatchUpPace(context);
+        this.certification = certification;
+        pace = new CatchUpThrottle(context);
         sources = IntStream.range(0, context.seat.size())
                 .mapToObj(_ -> new Source())
                 .toList();
@@ -90,12 +90,12 @@ final class CatchUp {
                 long heightBefore = partition.certifiedHeight();
                 if (!context.diskSpace.mayStore(range.batches())) {
                     lacksRoom = true;
-                } else if (settlement.adopt(partition, range)) {
+                } else if (certification.adopt(partition, range)) {
                     helped = true;
                 } else if (start != null
                         && start.snapshot().height() > partition.certifiedHeight()
                         && start.snapshot().head().isFollowedBy(range.first().header())) {
-                    settlement.skipTo(partition, start, range);
+                    certification.skipTo(partition, start, range);
                     helped = true;
                 }
                 bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
@@ -108,8 +108,8 @@ final class CatchUp {
         }
         Source source = sources.get(peer.member);
         if (reply.id() == source.queryId && !source.asked.isEmpty()) {
-            source.asked.forEach(partition -> partition.timers.catchUpReservedUntil =
-                    Math.min(partition.timers.catchUpReservedUntil, context.now));
+            source.asked.forEach(partition -> partition.partitionTimes.catchUpReservedUntil =
+                    Math.min(partition.partitionTimes.catchUpReservedUntil, context.now));
             source.asked = List.of();
             pace.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
             // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
@@ -172,7 +172,7 @@ final class CatchUp {
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
         }
-        if (peers.standing() == Standing.CURRENT && (context.isDiskBehind() || context.pace.isAtLongest())) {
+        if (peers.standing() == Standing.CURRENT && (context.isDiskBehind() || context.sendInterval.isAtLongest())) {
             ownUpIfOutrun();
         }
         fetch();
@@ -262,14 +262,14 @@ final class CatchUp {
      * turn sooner only if no other has wanted it. Liars could otherwise pass the partition back and forth, and never answer.
      */
     private boolean tryReserve(Partition partition, Peer peer) {
-        Timers timers = partition.timers;
-        boolean hasHadTurn = (timers.fetchedFrom >> peer.member & 1) != 0;
-        if (context.since(timers.catchUpReservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
+        PartitionTimes partitionTimes = partition.partitionTimes;
+        boolean hasHadTurn = (partitionTimes.fetchedFrom >> peer.member & 1) != 0;
+        if (context.since(partitionTimes.catchUpReservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
             return false;
         }
-        int turns = timers.fetchedFrom | 1 << peer.member;
-        timers.fetchedFrom = Integer.bitCount(turns) > context.seat.maxFaulty() ? 0 : turns;
-        timers.catchUpReservedUntil = context.now + RESERVATION_MICROS;
+        int turns = partitionTimes.fetchedFrom | 1 << peer.member;
+        partitionTimes.fetchedFrom = Integer.bitCount(turns) > context.seat.maxFaulty() ? 0 : turns;
+        partitionTimes.catchUpReservedUntil = context.now + RESERVATION_MICROS;
         return true;
     }
 

@@ -34,7 +34,7 @@ final class Chain {
     private ChainHead certified;
     private LogSummary summary;
     private final Sequences sequences;
-    private @Nullable Strays strays;
+    private @Nullable UnbackedBatches unbackedBatches;
 
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
@@ -120,7 +120,7 @@ final class Chain {
 
     private @Nullable Batch heldAt(long height, Digest hash) {
         Batch batch = backedAt(height, hash);
-        return batch != null || strays == null ? batch : strays.get(hash);
+        return batch != null || unbackedBatches == null ? batch : unbackedBatches.get(hash);
     }
 
     private @Nullable Batch heldParentOf(Batch batch) {
@@ -175,13 +175,13 @@ final class Chain {
     boolean hold(Batch batch, int onTheWordOf) {
         boolean isNew = !backs(batch) && strays().add(batch, onTheWordOf);
         if (isNew) {
-            context.custody.charge(onTheWordOf, batch);
+            context.uncertifiedBytes.charge(onTheWordOf, batch);
         }
         return isNew;
     }
 
     boolean holdsUncertified() {
-        return !backed.isEmpty() || strays != null;
+        return !backed.isEmpty() || unbackedBatches != null;
     }
 
     /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
@@ -209,8 +209,8 @@ final class Chain {
         for (int i = 0; i < backed.size(); i++) {
             Link link = backed.get(i);
             if (!line.contains(link.batch().hash())) {
-                context.custody.release(link.chargedTo(), link.batch());
-                context.custody.charge(leader, link.batch());
+                context.uncertifiedBytes.release(link.chargedTo(), link.batch());
+                context.uncertifiedBytes.charge(leader, link.batch());
                 backed.set(i, new Link(link.batch(), leader));
             }
         }
@@ -218,19 +218,19 @@ final class Chain {
 
     /** Lets go of every batch that is neither backed nor in {@code line}, and returns them. */
     List<Batch> releaseStraysBeyond(Set<Digest> line) {
-        if (strays == null) {
+        if (unbackedBatches == null) {
             return List.of();
         }
-        List<Batch> released = strays.keepOnly(line);
-        strays = strays.isEmpty() ? null : strays;
+        List<Batch> released = unbackedBatches.keepOnly(line);
+        unbackedBatches = unbackedBatches.isEmpty() ? null : unbackedBatches;
         return released;
     }
 
-    private Strays strays() {
-        if (strays == null) {
-            strays = new Strays(context);
+    private UnbackedBatches strays() {
+        if (unbackedBatches == null) {
+            unbackedBatches = new UnbackedBatches(context);
         }
-        return strays;
+        return unbackedBatches;
     }
 
     /**
@@ -296,9 +296,9 @@ final class Chain {
 
     /** Holds and backs the batch that follows the tip. Returns false if it was held already. */
     boolean back(Batch next, int onTheWordOf) {
-        Strays.Stray stray = strays == null ? null : strays.take(next.hash());
+        UnbackedBatches.Stray stray = unbackedBatches == null ? null : unbackedBatches.take(next.hash());
         if (stray == null) {
-            context.custody.charge(onTheWordOf, next);
+            context.uncertifiedBytes.charge(onTheWordOf, next);
         }
         backed.add(new Link(next, stray == null ? onTheWordOf : stray.chargedTo()));
         sequences.back(next);
@@ -318,7 +318,7 @@ final class Chain {
         rewinds++;
         backed.clear();
         backedBytes = 0;
-        path.forEach(batch -> back(batch, Custody.NOBODY));
+        path.forEach(batch -> back(batch, UncertifiedBytes.NOBODY));
     }
 
     /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
@@ -340,7 +340,7 @@ final class Chain {
             }
             Link link = backed.removeFirst();
             backedBytes -= batch.sizeBytes();
-            context.custody.release(link.chargedTo(), batch);
+            context.uncertifiedBytes.release(link.chargedTo(), batch);
             sequences.certify(batch);
             context.diskShares.add(summary, batch);
             certified = batch.head();
@@ -351,9 +351,9 @@ final class Chain {
     private void onHeadMoved() {
         certifiedHeight = certified.height();
         updateCheckpointDue();
-        if (strays != null) {
-            strays.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
-            strays = strays.isEmpty() ? null : strays;
+        if (unbackedBatches != null) {
+            unbackedBatches.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
+            unbackedBatches = unbackedBatches.isEmpty() ? null : unbackedBatches;
         }
     }
 }

@@ -12,9 +12,9 @@ final class Context {
     final Tuning tuning;
     final long boot;
     final Effects effects;
-    final Pace pace;
-    final Outbox outbox;
-    final Custody custody;
+    final SendInterval sendInterval;
+    final GroupCommit groupCommit;
+    final UncertifiedBytes uncertifiedBytes;
     final DiskShares diskShares;
     final Epochs epochs;
 
@@ -42,7 +42,7 @@ final class Context {
 
     long leaderChanges;
 
-    /** True once the node is about to stop. See {@link HandOver}. */
+    /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
 
     boolean refusesToLead;
@@ -56,16 +56,17 @@ final class Context {
         this.boot = boot;
         this.sharedGovernanceHeight = seat.ordersGovernance() ? Long.MAX_VALUE : 0;
         this.effects = effects;
-        this.pace = new Pace(tuning.paceMicros());
-        this.outbox = new Outbox(pace, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
+        this.sendInterval = new SendInterval(tuning.paceMicros());
+        this.groupCommit = new GroupCommit(
+                sendInterval, boot, counter, seat.roster().keyEpoch(seat.groupId(), seat.member()), effects);
         this.epochs = new Epochs(seat, effects);
-        this.custody = new Custody(seat.size(), tuning.uncertifiedBytes());
+        this.uncertifiedBytes = new UncertifiedBytes(seat.size(), tuning.uncertifiedBytes());
         this.diskShares = new DiskShares(seat.size());
     }
 
     /** While it is, the replica stores no batches. It catches up later. */
     boolean isDiskBehind() {
-        return outbox.isBacklogged() || isStoreFull;
+        return groupCommit.isBacklogged() || isStoreFull;
     }
 
     /**
@@ -73,7 +74,7 @@ final class Context {
      * must not be dropped, or a quorum would lack it and only a view change would help.
      */
     boolean canTakeProposals() {
-        return outbox.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE && !isStoreFull;
+        return groupCommit.unsyncedBytes() < (seat.size() + 2) * Rounds.MAX_BYTES_TO_PROPOSE && !isStoreFull;
     }
 
     int self() {

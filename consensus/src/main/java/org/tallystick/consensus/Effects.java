@@ -6,7 +6,7 @@ import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -75,7 +75,7 @@ public interface Effects {
     default void rosterChanged(Roster roster) {}
 
     /** The first evidence of its kind against some member. Keep it, and give it to {@link Replica#onEvidence} at each start. */
-    default void evidenceFound(Case found) {}
+    default void evidenceFound(ProvenOffence found) {}
 
     /** Something that an operator would want in the log. These are rare. */
     void note(String event);

@@ -20,7 +20,7 @@ final class Epochs {
     /** The last epoch that brought a new key into this group, and the governance height at which it began. */
     private int lastRekeying;
 
-    private long sealHeight;
+    private long rekeyHeight;
 
     Epochs(Seat seat, Effects effects) {
         this.seat = seat;
@@ -44,8 +44,8 @@ final class Epochs {
     }
 
     /** A partition is sealed by its first checkpoint that is judged under this height. Nothing of an earlier epoch can follow. */
-    long sealHeight() {
-        return sealHeight;
+    long rekeyHeight() {
+        return rekeyHeight;
     }
 
     /** True if the member's node has had another key since that epoch. */
@@ -92,6 +92,6 @@ final class Epochs {
     private void findKeys() {
         Arrays.setAll(keyEpochs, member -> roster.keyEpoch(seat.groupId(), member));
         lastRekeying = Arrays.stream(keyEpochs).max().orElseThrow();
-        sealHeight = roster.lineage().startOf(lastRekeying);
+        rekeyHeight = roster.lineage().startOf(lastRekeying);
     }
 }

@@ -96,17 +96,17 @@ final class GovernanceFollower {
     private void adopt(CertifiedRange range) {
         context.epochs.onCertified(range.last(), range::certificate);
         for (Batch batch : range.batches()) {
-            context.outbox.record(new JournalRecord.Held(batch));
+            context.groupCommit.record(new JournalRecord.Held(batch));
             partitions.applyGovernance(batch).forEach(heartbeats::announce);
         }
-        context.outbox.record(new JournalRecord.Adopted(range.certificate().bare()));
-        heightByFlush.put(context.outbox.flushOfLatestRecord(), partitions.governanceHeight());
+        context.groupCommit.record(new JournalRecord.Adopted(range.certificate().bare()));
+        heightByFlush.put(context.groupCommit.flushOfLatestRecord(), partitions.governanceHeight());
         context.effects.certified(range.batches(), () -> range);
     }
 
     /** Unlike other heights, this one is a promise, so peers hear of it only after the sync. */
     void onFlushed() {
-        Long height = heightByFlush.remove(context.outbox.flushesDone());
+        Long height = heightByFlush.remove(context.groupCommit.flushesDone());
         if (height != null) {
             onSynced(height);
         }

@@ -68,7 +68,7 @@ final class Heartbeats {
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
                     accused,
-                    context.outbox.flushingForMicros(context.now),
+                    context.groupCommit.flushingForMicros(context.now),
                     context.now,
                     context.now + peer.clockOffsetMicros);
             context.effects.send(

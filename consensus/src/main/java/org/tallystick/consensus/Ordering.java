@@ -21,14 +21,14 @@ final class Ordering {
     private final Context context;
     private final Partitions partitions;
     private final Rounds rounds;
-    private final Settlement settlement;
+    private final Certification certification;
     private final int quorum;
 
-    Ordering(Context context, Partitions partitions, Rounds rounds, Settlement settlement) {
+    Ordering(Context context, Partitions partitions, Rounds rounds, Certification certification) {
         this.context = context;
         this.partitions = partitions;
         this.rounds = rounds;
-        this.settlement = settlement;
+        this.certification = certification;
         this.quorum = context.seat.quorum();
     }
 
@@ -48,13 +48,13 @@ final class Ordering {
         Round round = rounds.get(vote.bundle());
         if (round == null
                 ? rounds.wasFinished(vote.bundle())
-                : round.tally(vote.phase()).isFull()) {
+                : round.voteCount(vote.phase()).isFull()) {
             return;
         }
         var signed = new SignedVote(vote.leaves(), envelope.endorsementOf(index));
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
-        } else if (round.tally(vote.phase()).count(signed)) {
+        } else if (round.voteCount(vote.phase()).count(signed)) {
             advance(round);
         }
     }
@@ -95,9 +95,9 @@ final class Ordering {
             } else if (!slot.isPrepared
                     || slot.leaf.height() <= partition.certifiedHeight()
                     || slot.votes(Phase.ATTEST) >= quorum) {
-                var proofs = new Proofs(slot.round);
-                advance(slot, proofs);
-                proofs.journal(context.outbox);
+                var roundProofs = new RoundProofs(slot.round);
+                advance(slot, roundProofs);
+                roundProofs.journal(context.groupCommit);
             }
             heldHeight = slot.isAttested ? slot.leaf.height() : heldHeight;
         }
@@ -145,13 +145,13 @@ final class Ordering {
 
     private void advance(Round round) {
 
-        var proofs = new Proofs(round);
+        var roundProofs = new RoundProofs(round);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {
-                advance(slot, proofs);
+                advance(slot, roundProofs);
             }
         }
-        proofs.journal(context.outbox);
+        roundProofs.journal(context.groupCommit);
     }
 
     /** Tells from the round alone, as looking at a partition is what takes time. */
@@ -161,7 +161,7 @@ final class Ordering {
                 || (!slot.isLocked && slot.votes(Phase.PREPARE) >= quorum);
     }
 
-    private void advance(Slot slot, Proofs proofs) {
+    private void advance(Slot slot, RoundProofs roundProofs) {
         Partition partition = slot.partition;
         if (partition == null) {
             return;
@@ -178,12 +178,12 @@ final class Ordering {
                 && slot.votes(Phase.PREPARE) >= quorum
                 && partition.mayVoteIn(slot.leaf.view())) {
             slot.isLocked = true;
-            partition.raiseLock(new Lock(slot.leaf, proofs.add(Phase.PREPARE, slot.index)));
-            context.outbox.vote(Phase.COMMIT, slot);
+            partition.raiseLock(new Lock(slot.leaf, roundProofs.add(Phase.PREPARE, slot.index)));
+            context.groupCommit.vote(Phase.COMMIT, slot);
         }
         // More than f attestations include an honest one, whose signer saw a quorum commit.
         if (slot.votes(Phase.COMMIT) >= quorum || slot.votes(Phase.ATTEST) > context.seat.maxFaulty()) {
-            commit(partition, slot, proofs);
+            commit(partition, slot, roundProofs);
         }
         partition.hasStuckSlots |= !slot.isClosed && (!slot.isPrepared || slot.votes(Phase.ATTEST) >= quorum);
     }
@@ -198,7 +198,7 @@ final class Ordering {
         if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
             int leader = slot.round.proposer;
             if (!isNext(chain, slot.batch)
-                    || (leader != context.self() && !context.custody.hasRoomFor(leader, context.now))) {
+                    || (leader != context.self() && !context.uncertifiedBytes.hasRoomFor(leader, context.now))) {
                 return;
             }
             if (!isValid(partition, slot)) {
@@ -210,7 +210,7 @@ final class Ordering {
         }
         slot.isPrepared = true;
         partition.prepare(slot.leaf);
-        context.outbox.vote(Phase.PREPARE, slot);
+        context.groupCommit.vote(Phase.PREPARE, slot);
     }
 
     /** What fails here may pass later. */
@@ -236,7 +236,8 @@ final class Ordering {
             return false;
         }
         if (slot.batch.checkpoint() != null) {
-            return Checkpoints.isValid(context, partition, slot.batch, clock, partitions.rights.settledHeight());
+            return CheckpointTimers.isValid(
+                    context, partition, slot.batch, clock, partitions.publishRights.settledHeight());
         }
         return slot.isAdmitted
                 && !partition.hasUnstatedRecovery()
@@ -244,8 +245,8 @@ final class Ordering {
                 && header.timeMillis() >= clock - tolerance
                 && header.timeMillis()
                         <= Math.max(clock + tolerance, partition.chain.tip().timeMillis())
-                && partitions.rights.allowsAll(partition, slot.batch)
-                && partitions.rates.admitsAll(slot.batch, slot.round.proposer)
+                && partitions.publishRights.allowsAll(partition, slot.batch)
+                && partitions.rateQuotas.admitsAll(slot.batch, slot.round.proposer)
                 && partition.chain.sequences().areNext(slot.batch);
     }
 
@@ -262,7 +263,7 @@ final class Ordering {
     }
 
     /** What a quorum has committed is final in every view, so this needs no earlier vote by this replica. */
-    private void commit(Partition partition, Slot slot, Proofs proofs) {
+    private void commit(Partition partition, Slot slot, RoundProofs roundProofs) {
         boolean shouldAttest = !slot.isAttested && partition.maySpeak();
         boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
         if ((!shouldAttest && !isCertified)
@@ -277,17 +278,17 @@ final class Ordering {
             return;
         }
         if (!isBacked) {
-            partition.hold(slot.batch, Custody.NOBODY);
+            partition.hold(slot.batch, UncertifiedBytes.NOBODY);
         }
         if (shouldAttest) {
             slot.isAttested = true;
             partition.commit(slot.leaf);
-            context.outbox.vote(Phase.ATTEST, slot);
+            context.groupCommit.vote(Phase.ATTEST, slot);
             partition.markChanged();
         }
         if (isCertified) {
-            partitions.rates.onLogged(slot.batch, slot.round.proposer);
-            settlement.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
+            partitions.rateQuotas.onLogged(slot.batch, slot.round.proposer);
+            certification.certify(partition, path, slot.leaf, roundProofs.add(Phase.ATTEST, slot.index));
             rounds.close(slot);
         }
     }

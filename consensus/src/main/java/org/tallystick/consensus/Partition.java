@@ -24,7 +24,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** One PBFT instance's state at one replica. The methods that change what it must remember also journal it. */
 final class Partition {
@@ -45,9 +45,9 @@ final class Partition {
     /** Its leaves in unfinished rounds, lowest first. */
     final List<Slot> slots = new ArrayList<>(2);
     /** Its slices that wait to be certified. */
-    final LinkedHashMap<PublisherId, Backlog> backlogs = new LinkedHashMap<>();
+    final LinkedHashMap<PublisherId, PublisherQueue> backlogs = new LinkedHashMap<>();
 
-    final Timers timers = new Timers();
+    final PartitionTimes partitionTimes = new PartitionTimes();
 
     /** True while it may have cast votes here that it no longer remembers. */
     boolean hasForgotten;
@@ -73,7 +73,7 @@ final class Partition {
 
     boolean isReady;
 
-    /** Its place among those that {@link Deadlines} times, or -1. */
+    /** Its place among those that {@link RequestTimers} times, or -1. */
     int watchIndex = -1;
 
     /** True until the waiting slices have been sent to a new leader. */
@@ -101,7 +101,7 @@ final class Partition {
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
-    private @Nullable Ballots ballots;
+    private @Nullable ViewVotes viewVotes;
 
     Partition(Context context, long createdAt, Catalog catalog, RecoveredPartition stored) {
         this.topic = catalog.historyOf(stored.partition()).orElse(null);
@@ -152,16 +152,16 @@ final class Partition {
         if (recovery.number() == 0) {
             return;
         }
-        long firstView = Succession.firstViewOf(recovery.number(), context.seat.size());
+        long firstView = LeaderSchedule.firstViewOf(recovery.number(), context.seat.size());
         if (view < firstView) {
             enter(firstView);
-            timers.viewEnteredAt = Context.NEVER;
+            partitionTimes.viewEnteredAt = Context.NEVER;
         }
         if (committedHeight > certifiedHeight() && committedView < firstView) {
             // The recovery may have given that batch up, and the replica must then be free to attest another.
             committedHeight = certifiedHeight();
             committedHash = chain.certified().hash();
-            context.outbox.record(new JournalRecord.Committed(new Leaf(id, 0, committedHeight, committedHash)));
+            context.groupCommit.record(new JournalRecord.Committed(new Leaf(id, 0, committedHeight, committedHash)));
         }
         if (view == firstView && !isStarted && recovery.of(id).height() == 0 && lockHeight == 0) {
             startFrom(lock().leaf());
@@ -207,7 +207,7 @@ final class Partition {
     }
 
     int leaderOf(long anyView) {
-        return Succession.leader(id, anyView, context.seat.size());
+        return LeaderSchedule.leader(id, anyView, context.seat.size());
     }
 
     /** True once it knows what the present view builds on. */
@@ -229,17 +229,17 @@ final class Partition {
     }
 
     /** Made on first use, as most partitions never change view. */
-    Ballots ballots() {
-        if (ballots == null) {
-            ballots = new Ballots(context.seat.size());
+    ViewVotes viewVotes() {
+        if (viewVotes == null) {
+            viewVotes = new ViewVotes(context.seat.size());
         }
-        return ballots;
+        return viewVotes;
     }
 
-    void forgetBallotsOf(int member) {
-        if (ballots != null) {
-            ballots.asks[member] = null;
-            ballots.reports.remove(member);
+    void forgetViewVotesOf(int member) {
+        if (viewVotes != null) {
+            viewVotes.asks[member] = null;
+            viewVotes.reports.remove(member);
         }
     }
 
@@ -249,8 +249,8 @@ final class Partition {
     }
 
     /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
-    boolean isSealed() {
-        long sealHeight = context.epochs.sealHeight();
+    boolean hasRekeyCheckpoint() {
+        long sealHeight = context.epochs.rekeyHeight();
         return sealHeight <= createdAt || sealHeight <= chain.checkpointedUnder();
     }
 
@@ -316,14 +316,15 @@ final class Partition {
 
     /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
     boolean needsRenewal() {
-        return leader == context.self() && !mayPropose && (isStarted || timers.viewEnteredAt == Context.NEVER);
+        return leader == context.self() && !mayPropose && (isStarted || partitionTimes.viewEnteredAt == Context.NEVER);
     }
 
     /** True if something that the last leader was replaced for is still waiting. */
     boolean hasInheritedWork() {
-        return timers.isFromBeforeThisLeader(timers.unfinishedSince)
-                || timers.isFromBeforeThisLeader(timers.checkpointDueSince)
-                || backlogs.values().stream().anyMatch(backlog -> timers.isFromBeforeThisLeader(backlog.since));
+        return partitionTimes.isFromBeforeThisLeader(partitionTimes.unfinishedSince)
+                || partitionTimes.isFromBeforeThisLeader(partitionTimes.checkpointDueSince)
+                || backlogs.values().stream()
+                        .anyMatch(publisherQueue -> partitionTimes.isFromBeforeThisLeader(publisherQueue.since));
     }
 
     /** What it proposed while cut off never reached a quorum. Renewing the view now is quicker than being timed out. */
@@ -339,13 +340,13 @@ final class Partition {
     /** Holds a batch that a quorum has voted for. */
     void hold(Batch batch, int onTheWordOf) {
         if (chain.hold(batch, onTheWordOf)) {
-            context.outbox.record(new JournalRecord.Held(batch));
+            context.groupCommit.record(new JournalRecord.Held(batch));
         }
     }
 
     void back(Batch batch, int onTheWordOf) {
         if (chain.back(batch, onTheWordOf)) {
-            context.outbox.record(new JournalRecord.Held(batch));
+            context.groupCommit.record(new JournalRecord.Held(batch));
         }
         markChanged();
     }
@@ -354,7 +355,7 @@ final class Partition {
         preparedView = leaf.view();
         preparedHeight = leaf.height();
         preparedAt = context.now;
-        context.outbox.record(new JournalRecord.Prepared(leaf));
+        context.groupCommit.record(new JournalRecord.Prepared(leaf));
     }
 
     /** When it last prepared anything, since this start. */
@@ -379,7 +380,7 @@ final class Partition {
             committedView = leaf.view();
             committedHeight = leaf.height();
             committedHash = leaf.batchHash();
-            context.outbox.record(new JournalRecord.Committed(leaf));
+            context.groupCommit.record(new JournalRecord.Committed(leaf));
             if (id == Catalog.GOVERNANCE_PARTITION) {
                 context.effects.governanceCommitted(committedHeight);
             }
@@ -405,18 +406,18 @@ final class Partition {
     void noteAsked(long wantedView) {
         if (wantedView > askedView) {
             askedView = wantedView;
-            context.outbox.record(new JournalRecord.View(id, view, askedView));
+            context.groupCommit.record(new JournalRecord.View(id, view, askedView));
         }
     }
 
     /** Leaves the present view for good. */
     void enter(long laterView) {
-        boolean wasPlanned = ballots().wasPlanned(laterView);
+        boolean wasPlanned = viewVotes().wasPlanned(laterView);
         view = laterView;
         lacksRecoveryBase |= context.recovery.enacted().endsBefore(view);
         askedView = Math.max(askedView, view);
-        context.outbox.record(new JournalRecord.View(id, view, askedView));
-        viewSyncedByFlush = context.outbox.flushOfLatestRecord();
+        context.groupCommit.record(new JournalRecord.View(id, view, askedView));
+        viewSyncedByFlush = context.groupCommit.flushOfLatestRecord();
         isStarted = false;
         hasStuckSlots = true;
         mayPropose = false;
@@ -428,8 +429,8 @@ final class Partition {
             context.leaderChanges++;
             hasNewLeader = true;
         }
-        timers.onNewView(context, leader != formerLeader && !wasPlanned);
-        ballots().onEntering(view);
+        partitionTimes.onNewView(context, leader != formerLeader && !wasPlanned);
+        viewVotes().onEntering(view);
         markChanged();
     }
 
@@ -504,7 +505,7 @@ final class Partition {
 
     private void releaseStraysBeyond(Set<Digest> proven) {
         for (Batch batch : chain.releaseStraysBeyond(proven)) {
-            context.outbox.record(new JournalRecord.Released(id, batch.hash()));
+            context.groupCommit.record(new JournalRecord.Released(id, batch.hash()));
         }
     }
 

@@ -24,8 +24,8 @@ final class Partitions {
     /** A new batch must be judged under all the governance that a voter has held for this long. */
     private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
 
-    final Rights rights;
-    final Rates rates;
+    final PublishRights publishRights;
+    final RateQuotas rateQuotas;
 
     private final Context context;
     private final Catalog catalog;
@@ -51,14 +51,14 @@ final class Partitions {
                 && governance.isStarted()
                 && governance.leader() == context.self()) {
             // So that the next start is not taken for the first again.
-            context.outbox.raiseCounter(1);
-            governance.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
+            context.groupCommit.raiseCounter(1);
+            governance.viewSyncedByFlush = context.groupCommit.flushOfLatestRecord();
             governance.mayPropose = true;
         }
         recovered.governance().forEach(this::create);
         context.diskShares.onGovernance(catalog);
-        rights = new Rights(context, catalog);
-        rates = new Rates(context, catalog);
+        publishRights = new PublishRights(context, catalog);
+        rateQuotas = new RateQuotas(context, catalog);
     }
 
     @Nullable
@@ -112,17 +112,17 @@ final class Partitions {
     /** Returns the partitions that the batch has created. */
     List<Partition> applyGovernance(Batch batch) {
         settled.onLearned(batch.height(), context.now);
-        context.outbox.hurry();
+        context.groupCommit.hurry();
         List<Partition> created = create(batch);
         for (Partition partition : created) {
             // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in.
             partition.hasForgotten = governance == null ? mayLackGovernance : governance.hasForgotten;
             partition.mayPropose =
                     !partition.hasForgotten && partition.isStarted() && partition.leader() == context.self();
-            partition.viewSyncedByFlush = context.outbox.flushOfLatestRecord();
+            partition.viewSyncedByFlush = context.groupCommit.flushOfLatestRecord();
         }
-        rights.onLearned(batch.height());
-        rates.onGovernance();
+        publishRights.onLearned(batch.height());
+        rateQuotas.onGovernance();
         context.diskShares.onGovernance(catalog);
         return created;
     }

@@ -15,9 +15,9 @@ final class Peers {
     private static final long WAIT_REPORT_MICROS = 3_000_000;
 
     private final Context context;
-    private final Patience patience;
+    private final LeaderTimeout leaderTimeout;
     private final Accusations accusations;
-    private final Gaps gaps;
+    private final HeartbeatGaps heartbeatGaps;
     private final List<Peer> byMember;
     private final List<Peer> others;
     private Standing standing = Standing.CATCHING_UP;
@@ -43,11 +43,11 @@ final class Peers {
 
     private long absent;
 
-    Peers(Context context, Patience patience, Accusations accusations) {
+    Peers(Context context, LeaderTimeout leaderTimeout, Accusations accusations) {
         this.accusations = accusations;
-        this.patience = patience;
+        this.leaderTimeout = leaderTimeout;
         this.context = context;
-        gaps = new Gaps(context, patience);
+        heartbeatGaps = new HeartbeatGaps(context, leaderTimeout);
         byMember = IntStream.range(0, context.seat.size()).mapToObj(Peer::new).toList();
         others = byMember.stream().filter(peer -> peer.member != context.self()).toList();
     }
@@ -68,13 +68,13 @@ final class Peers {
         if (!isAlive(peer.member)) {
             peer.loseTouch(context.now);
         } else if (peer.saysFit && peer.wasBusy()) {
-            gaps.onGap(context.since(peer.heardAt));
+            heartbeatGaps.onGap(context.since(peer.heardAt));
         }
         peer.heardAt = context.now;
     }
 
     void onSaidFit(Peer peer, boolean saysFit) {
-        if (!saysFit || context.since(peer.saidFitAt) > patience.silenceMicros()) {
+        if (!saysFit || context.since(peer.saidFitAt) > leaderTimeout.silenceMicros()) {
             peer.wellSince = context.now;
         }
         peer.saysFit = saysFit;
@@ -101,7 +101,7 @@ final class Peers {
     }
 
     boolean isAlive(int member) {
-        return member == context.self() || context.since(get(member).heardAt) <= patience.silenceMicros();
+        return member == context.self() || context.since(get(member).heardAt) <= leaderTimeout.silenceMicros();
     }
 
     /** It is the member's own word. A member that is shunned still votes. */
@@ -123,11 +123,11 @@ final class Peers {
      * just got back in touch, the others get the benefit of the doubt.
      */
     private boolean keepsInTouch(Peer peer) {
-        if (peer.saysFit && patience.excusesSilence(context.since(peer.saidFitAt))) {
+        if (peer.saysFit && leaderTimeout.excusesSilence(context.since(peer.saidFitAt))) {
             return true;
         }
         long fitAt = Math.max(peer.saidFitAt, context.currentSince);
-        long silence = patience.silenceMicros();
+        long silence = leaderTimeout.silenceMicros();
         boolean isQuorumHeard = context.since(quorumHeardAt) <= silence / 2;
         return context.since(fitAt) <= silence
                 && (!isQuorumHeard || context.since(Math.max(fitAt, awakeSince)) <= silence * 3 / 5)
@@ -137,7 +137,7 @@ final class Peers {
     /** Goes by the last update, not by the clock: this node may have stalled since, with the peer's messages unread. */
     private boolean hasStoppedDead(Peer peer) {
         long since = Math.max(peer.heardAt, Math.max(steadySince, context.currentSince));
-        return updatedAt - since > gaps.allowedMicros() && peer.wasBusy();
+        return updatedAt - since > heartbeatGaps.allowedMicros() && peer.wasBusy();
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
@@ -145,13 +145,13 @@ final class Peers {
         return (widelyAccused >> member & 1) != 0 && Long.bitCount(widelyAccused) <= context.seat.maxFaulty();
     }
 
-    Conduct conduct(int member) {
-        return new Conduct(isShunned(member), accusations.equivocations(member));
+    MemberConduct conduct(int member) {
+        return new MemberConduct(isShunned(member), accusations.equivocations(member));
     }
 
     /** True if it has missed a heartbeat, so that it will soon be either heard again or given up by all. */
     boolean isQuiet(int member) {
-        return member != context.self() && context.since(get(member).heardAt) > patience.silenceMicros() / 3;
+        return member != context.self() && context.since(get(member).heardAt) > leaderTimeout.silenceMicros() / 3;
     }
 
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
@@ -195,9 +195,9 @@ final class Peers {
             steadySince = context.now;
         }
         updatedAt = context.now;
-        patience.onDisksStalled(
+        leaderTimeout.onDisksStalled(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
-        patience.onRoundTrip(
+        leaderTimeout.onRoundTrip(
                 highest(context.seat.maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.roundTripMicros : 0));
         // The silence that is allowed grows with patience. Only hearing peers again may end a cut-off, and not that.
         if (standing != Standing.CUT_OFF || quorumHeardAt != quorumHeardBefore) {

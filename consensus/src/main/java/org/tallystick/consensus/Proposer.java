@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Enactment;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
@@ -39,7 +39,7 @@ final class Proposer {
      */
     private final List<Partition> unsynced = new ArrayList<>();
 
-    private final Pacer pacer;
+    private final TokenBucket tokenBucket;
 
     Proposer(Context context, Partitions partitions, Rounds rounds, Ordering ordering, Requests requests) {
         this.context = context;
@@ -47,7 +47,7 @@ final class Proposer {
         this.rounds = rounds;
         this.ordering = ordering;
         this.requests = requests;
-        this.pacer = new Pacer(context.pace::micros, 2);
+        this.tokenBucket = new TokenBucket(context.sendInterval::micros, 2);
     }
 
     void consider(Partition partition) {
@@ -56,7 +56,7 @@ final class Proposer {
                 && !partition.isReady
                 && (hasRecordsToPropose(partition)
                         || inherited(partition) != null
-                        || Checkpoints.mayPropose(context, partition, partitions.governanceHeightToPropose()))) {
+                        || CheckpointTimers.mayPropose(context, partition, partitions.governanceHeightToPropose()))) {
             partition.isReady = true;
             ready.add(partition);
         }
@@ -75,7 +75,7 @@ final class Proposer {
     }
 
     long nextProposalAt() {
-        return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(context.now, pacer.nextAt());
+        return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(context.now, tokenBucket.nextAt());
     }
 
     private boolean hasRecordsToPropose(Partition partition) {
@@ -95,7 +95,7 @@ final class Proposer {
         int bytes = 0;
         while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
             Partition partition = ready.removeFirst();
-            if (!context.outbox.ensureSignedSince(partition.viewSyncedByFlush)) {
+            if (!context.groupCommit.ensureSignedSince(partition.viewSyncedByFlush)) {
                 unsynced.add(partition);
                 continue;
             }
@@ -110,7 +110,7 @@ final class Proposer {
         if (entries.isEmpty()) {
             return;
         }
-        pacer.spend(context.now);
+        tokenBucket.spend(context.now);
         var proposal = new Proposal(entries);
         // It need not wait for the sync, since a proposal is no vote. The price: see Partition.mayPropose.
         context.effects.broadcast(proposal);
@@ -147,7 +147,7 @@ final class Proposer {
         Seat seat = context.seat;
         long governanceHeight = governanceHeightFor(partition);
         int epoch = context.epochs.at(governanceHeight);
-        Checkpoint checkpoint = Checkpoints.mayPropose(context, partition, governanceHeight)
+        Checkpoint checkpoint = CheckpointTimers.mayPropose(context, partition, governanceHeight)
                 ? partition.checkpointAt(context.wallMillis, governanceHeight)
                 : null;
         if (checkpoint != null) {
@@ -167,7 +167,7 @@ final class Proposer {
             return null;
         }
         var slices = new Slice[chosen.size()];
-        var admissions = new Admission[chosen.size()];
+        var admissions = new Authenticator[chosen.size()];
         for (int i = 0; i < slices.length; i++) {
             slices[i] = chosen.get(i).slice();
             admissions[i] = chosen.get(i).admission();
@@ -194,12 +194,13 @@ final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         Sequences.Trial trial = sequences.trial(
                 Math.max(context.wallMillis, partition.chain.tip().timeMillis()), governanceHeight);
-        for (Map.Entry<PublisherId, Backlog> entry : partition.backlogs.entrySet()) {
+        for (Map.Entry<PublisherId, PublisherQueue> entry : partition.backlogs.entrySet()) {
             SequenceState state = sequences.atTip(entry.getKey());
-            Backlog.Request next;
+            PublisherQueue.Request next;
             while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
                     && state.isFollowedBy(next.header())) {
-                if (!partitions.rights.allows(partition, next.submission().slice(), governanceHeight)
+                if (!partitions.publishRights.allows(
+                                partition, next.submission().slice(), governanceHeight)
                         || !fitsShares.test(next.submission().slice())
                         || !trial.admit(next.header())) {
                     isAnyHeldBack = true;

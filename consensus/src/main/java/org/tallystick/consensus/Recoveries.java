@@ -52,7 +52,7 @@ final class Recoveries {
 
     private void follow(RecoveryBases recovery) {
         context.recovery = context.recovery.withEnacted(recovery);
-        context.outbox.record(context.recovery);
+        context.groupCommit.record(context.recovery);
         context.effects.recoveryLearned(recovery);
         context.effects.note("This node has learned of recovery " + recovery.number() + " from its peers.");
         for (Partition partition : partitions.all()) {

@@ -41,11 +41,11 @@ final class Rejoins {
 
     private void move(Partition partition, int member, long boot) {
         partition
-                .ballots()
+                .viewVotes()
                 .nonces
                 .merge(
                         member,
-                        new Ballots.Nonce(boot, partition.askedView()),
+                        new ViewVotes.Nonce(boot, partition.askedView()),
                         (old, fresh) -> old.boot() == boot ? old : fresh);
         if (partition.isStarted() && partition.leader() != member && peers.isFit(partition.leader())) {
             viewChanges.renew(partition);

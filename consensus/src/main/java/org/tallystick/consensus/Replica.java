@@ -8,16 +8,16 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.inspect.Authentic;
-import org.tallystick.consensus.inspect.Inspected;
-import org.tallystick.consensus.message.Charge;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.Exhibit;
+import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
@@ -28,10 +28,10 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.Waiting;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
@@ -39,8 +39,8 @@ import org.tallystick.ledger.wire.Standing;
  * One node's part in the protocol, for all its partitions. It has no I/O, clock or thread: the same inputs give the same
  * effects. One thread drives it: {@link #setTime}, any number of inputs, {@link #finishTurn}, and again.
  *
- * <p>A slice passes through {@link Requests}, {@link Proposer}, {@link Ordering} and {@link Settlement}. When it does
- * not, {@link Deadlines} notices, {@link ViewChanges} leaves the view and {@link ViewStarts} begins the next.
+ * <p>A slice passes through {@link Requests}, {@link Proposer}, {@link Ordering} and {@link Certification}. When it does
+ * not, {@link RequestTimers} notices, {@link ViewChanges} leaves the view and {@link ViewStarts} begins the next.
  */
 public final class Replica {
     private static final long TICK_MICROS = 20_000;
@@ -49,9 +49,9 @@ public final class Replica {
     private final Partitions partitions;
     private final Peers peers;
     private final Heartbeats heartbeats;
-    private final Relays relays;
+    private final RelaySender relaySender;
     private final Requests requests;
-    private final Settlement settlement;
+    private final Certification certification;
     private final Rounds rounds;
     private final Ordering ordering;
     private final DeferredProposals deferred;
@@ -59,17 +59,17 @@ public final class Replica {
     private final CatchUp catchUp;
     private final ViewChanges viewChanges;
     private final ViewStarts viewStarts;
-    private final Deadlines deadlines;
-    private final Checkpoints checkpoints;
+    private final RequestTimers requestTimers;
+    private final CheckpointTimers checkpointTimers;
     private final AbandonedBatches abandoned;
-    private final HandBack handBack;
-    private final HandOver handOver;
+    private final PreferredLeaders preferredLeaders;
+    private final ControlledShutdown controlledShutdown;
     private final Amnesia amnesia;
     private final Rejoins rejoins;
     private final Recoveries recoveries;
-    private final Doubts doubts;
-    private final Detective detective;
-    private final Retirements retirements;
+    private final BadSignatures badSignatures;
+    private final EvidenceFinder evidenceFinder;
+    private final RetiredKeys retiredKeys;
     /** Null in group 0. */
     private final @Nullable GovernanceFollower follower;
 
@@ -83,34 +83,34 @@ public final class Replica {
         context.recovery = recovered.recovery();
         partitions = new Partitions(context, recovered);
         var accusations = new Accusations(context);
-        var patience = new Patience(context, accusations, recovered.counter() > 0);
-        peers = new Peers(context, patience, accusations);
+        var leaderTimeout = new LeaderTimeout(context, accusations, recovered.counter() > 0);
+        peers = new Peers(context, leaderTimeout, accusations);
         recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
         var heights = new HeightTable();
         heartbeats = new Heartbeats(context, heights, peers);
         partitions.all().forEach(heartbeats::announce);
 
         follower = seat.ordersGovernance() ? null : new GovernanceFollower(context, partitions, peers, heartbeats);
-        relays = new Relays(context);
-        requests = new Requests(context, partitions, patience, relays);
-        detective = new Detective(context);
-        settlement = new Settlement(context, partitions, requests, heartbeats, accusations, detective);
+        relaySender = new RelaySender(context);
+        requests = new Requests(context, partitions, leaderTimeout, relaySender);
+        evidenceFinder = new EvidenceFinder(context);
+        certification = new Certification(context, partitions, requests, heartbeats, accusations, evidenceFinder);
         rounds = new Rounds(seat.size());
-        ordering = new Ordering(context, partitions, rounds, settlement);
+        ordering = new Ordering(context, partitions, rounds, certification);
         deferred = new DeferredProposals(context, ordering);
         proposer = new Proposer(context, partitions, rounds, ordering, requests);
-        catchUp = new CatchUp(context, partitions, heights, peers, settlement);
-        viewChanges = new ViewChanges(context, peers, patience, detective);
-        viewStarts = new ViewStarts(context, settlement);
-        deadlines = new Deadlines(context, peers, patience, requests, catchUp, viewChanges);
-        checkpoints = new Checkpoints(context, partitions, peers, patience, catchUp, viewChanges);
+        catchUp = new CatchUp(context, partitions, heights, peers, certification);
+        viewChanges = new ViewChanges(context, peers, leaderTimeout, evidenceFinder);
+        viewStarts = new ViewStarts(context, certification);
+        requestTimers = new RequestTimers(context, peers, leaderTimeout, requests, catchUp, viewChanges);
+        checkpointTimers = new CheckpointTimers(context, partitions, peers, leaderTimeout, catchUp, viewChanges);
         abandoned = new AbandonedBatches(context, partitions);
-        handBack = new HandBack(context, partitions, peers, viewChanges);
-        handOver = new HandOver(context, partitions, peers, viewChanges);
+        preferredLeaders = new PreferredLeaders(context, partitions, peers, viewChanges);
+        controlledShutdown = new ControlledShutdown(context, partitions, peers, viewChanges);
         amnesia = new Amnesia(context, partitions, peers, recovered);
         recoveries = new Recoveries(context, partitions, peers);
-        doubts = new Doubts(context, partitions, requests, viewChanges);
-        retirements = new Retirements(context, partitions, rounds, requests, viewChanges);
+        badSignatures = new BadSignatures(context, partitions, requests, viewChanges);
+        retiredKeys = new RetiredKeys(context, partitions, rounds, requests, viewChanges);
         rejoins = new Rejoins(seat, partitions, peers, viewChanges);
         partitions.all().forEach(Partition::markChanged);
     }
@@ -118,7 +118,7 @@ public final class Replica {
     /** The monotonic time drives timers. The wall clock only dates batches. */
     public void setTime(long monotonicMicros, long wallMillis) {
         context.now = monotonicMicros;
-        context.pace.onTurnBegun(monotonicMicros);
+        context.sendInterval.onTurnBegun(monotonicMicros);
         context.wallMillis = wallMillis;
     }
 
@@ -135,12 +135,12 @@ public final class Replica {
     }
 
     /** Begins to give up all its partitions, for good, and says how far that has come. Call it until it is done. */
-    public Leaving leave() {
-        return handOver.proceed();
+    public ShutdownProgress leave() {
+        return controlledShutdown.proceed();
     }
 
     /** A slice from a client of this node. */
-    public void onSubmission(Authentic slice) {
+    public void onSubmission(AuthenticSlice slice) {
         if (peers.standing() == Standing.CURRENT) {
             requests.add(slice, context.self());
         } else {
@@ -148,30 +148,30 @@ public final class Replica {
         }
     }
 
-    public void onPeerMessage(Inspected inspected) {
-        int sender = inspected.sender();
-        learn(inspected.roster());
+    public void onPeerMessage(InspectedMessage inspectedMessage) {
+        int sender = inspectedMessage.sender();
+        learn(inspectedMessage.roster());
         // A halted replica hears no survey, so it never speaks, and what it has reported stays all that it holds.
         if (context.recovery.isHalted()
-                || context.epochs.isRekeyedAfter(inspected.roster().epoch(), sender)) {
+                || context.epochs.isRekeyedAfter(inspectedMessage.roster().epoch(), sender)) {
             return;
         }
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
-        if (inspected.isProofOfMalice() && inspected.message() instanceof Doubt doubt) {
-            doubts.onProofOfMalice(doubt);
+        if (inspectedMessage.isProofOfMalice() && inspectedMessage.message() instanceof BadSignature badSignature) {
+            badSignatures.onProofOfMalice(badSignature);
         }
-        doubts.raise(inspected);
-        switch (inspected.message()) {
-            case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
-            case Doubt _ -> {}
-            case Waiting waiting -> {
-                peers.onWaitReported(peer, waiting.report().waitMillis());
-                context.effects.waitReported(waiting.report());
+        badSignatures.raise(inspectedMessage);
+        switch (inspectedMessage.message()) {
+            case Relay _ -> inspectedMessage.slices().forEach(slice -> requests.add(slice, sender));
+            case BadSignature _ -> {}
+            case WaitNotice waitNotice -> {
+                peers.onWaitReported(peer, waitNotice.report().waitMillis());
+                context.effects.waitReported(waitNotice.report());
             }
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
-                deferred.takeOrDefer(sender, proposal, inspected.admitted());
+                deferred.takeOrDefer(sender, proposal, inspectedMessage.admitted());
             }
             case Envelope envelope -> onEnvelope(envelope);
             case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
@@ -180,7 +180,7 @@ public final class Replica {
                     NewView start = starts.views().get(i);
                     ifHonoured(
                             start.partition(),
-                            inspected.keysThrough(i),
+                            inspectedMessage.keysThrough(i),
                             partition -> viewStarts.onNewView(partition, start));
                 }
             }
@@ -190,14 +190,17 @@ public final class Replica {
             case LockChain chain ->
                 ifHonoured(
                         chain.proof().leaf().partition(),
-                        inspected.keysThrough(0),
-                        partition -> viewStarts.onLockChain(sender, partition, chain, inspected.keysThrough(0)));
+                        inspectedMessage.keysThrough(0),
+                        partition -> viewStarts.onLockChain(sender, partition, chain, inspectedMessage.keysThrough(0)));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> context.effects.serveHistory(sender, query);
-            case Charge _ -> detective.keep(inspected.proven());
-            case Exhibit exhibit ->
-                in(exhibit.vote().leaf().partition(), partition -> detective.onExhibit(sender, partition, exhibit));
-            case HistoryReply reply when reply.id() == HistoryQuery.FOR_COMPARISON -> detective.onAnswer(sender, reply);
+            case EvidenceNotice _ -> evidenceFinder.keep(inspectedMessage.proven());
+            case LeaderVote leaderVote ->
+                in(
+                        leaderVote.vote().leaf().partition(),
+                        partition -> evidenceFinder.onExhibit(sender, partition, leaderVote));
+            case HistoryReply reply
+            when reply.id() == HistoryQuery.FOR_COMPARISON -> evidenceFinder.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 follow(reply);
                 catchUp.onReply(peer, reply);
@@ -206,21 +209,21 @@ public final class Replica {
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */
-    public void onEvidence(Case proven) {
-        detective.keep(proven);
+    public void onEvidence(ProvenOffence proven) {
+        evidenceFinder.keep(proven);
     }
 
     /** An answer to {@link Effects#askParent}. */
-    public void onGovernance(Inspected inspected) {
-        learn(inspected.roster());
-        if (inspected.message() instanceof HistoryReply reply) {
+    public void onGovernance(InspectedMessage inspectedMessage) {
+        learn(inspectedMessage.roster());
+        if (inspectedMessage.message() instanceof HistoryReply reply) {
             follow(reply);
         }
     }
 
     private void learn(Roster roster) {
         context.epochs.learn(roster);
-        retirements.followUp();
+        retiredKeys.followUp();
     }
 
     private void ifHonoured(int id, int keysThrough, Consumer<Partition> action) {
@@ -239,7 +242,7 @@ public final class Replica {
 
     /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
     public void onFlushed(List<Envelope> envelopes) {
-        context.outbox.onFlushed();
+        context.groupCommit.onFlushed();
         proposer.onFlushed();
         if (follower != null) {
             follower.onFlushed();
@@ -257,17 +260,17 @@ public final class Replica {
                 case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
                 case Statement.AskView ask ->
                     in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
-                case Statement.Report report ->
-                    in(report.partition(), partition -> {
-                        viewChanges.onAsk(signer, partition, report.view(), true);
-                        if (viewStarts.wantsReport(partition, report)) {
-                            viewStarts.onReport(partition, new Signed<>(report, envelope.endorsementOf(index)));
+                case Statement.ViewChange viewChange ->
+                    in(viewChange.partition(), partition -> {
+                        viewChanges.onAsk(signer, partition, viewChange.view(), true);
+                        if (viewStarts.wantsReport(partition, viewChange)) {
+                            viewStarts.onReport(partition, new Signed<>(viewChange, envelope.endorsementOf(index)));
                         }
                     });
                 case Statement.Progress progress -> {
                     var signed = new Signed<>(progress, envelope.endorsementOf(i));
                     if (signer != context.self() && peers.get(signer).witness(signed)) {
-                        context.outbox.witness(signed);
+                        context.groupCommit.witness(signed);
                     }
                 }
             }
@@ -308,14 +311,14 @@ public final class Replica {
         proposer.proposeIfDue();
         followUpChanges();
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
-        next = Math.min(next, relays.sendIfDue());
-        next = Math.min(next, context.outbox.flushIfDue(context.now, context.wallMillis));
-        context.pace.onTurnEnded(next);
+        next = Math.min(next, relaySender.sendIfDue());
+        next = Math.min(next, context.groupCommit.flushIfDue(context.now, context.wallMillis));
+        context.sendInterval.onTurnEnded(next);
         return next;
     }
 
     private long nextTickAt() {
-        return deadlines.isIdle() ? nextHeartbeatAt : tickedAt + TICK_MICROS;
+        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + TICK_MICROS;
     }
 
     private void tick() {
@@ -330,13 +333,13 @@ public final class Replica {
             partitions.all().forEach(Partition::giveUpLostProposals);
         }
         viewChanges.tick(partitions.all());
-        deadlines.tick();
+        requestTimers.tick();
 
         viewStarts.tick();
         if (isHeartbeatDue) {
             nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();
             heartbeats.send();
-            checkpoints.tick();
+            checkpointTimers.tick();
             rounds.expire(context.now, catchUp.isChasing());
             abandoned.tick();
             rounds.forEach(viewStarts::askForMissedStarts);
@@ -346,9 +349,9 @@ public final class Replica {
             amnesia.step();
             rejoins.step();
             recoveries.step();
-            detective.step();
-            handBack.step();
-            handOver.step();
+            evidenceFinder.step();
+            preferredLeaders.step();
+            controlledShutdown.step();
         }
     }
 
@@ -365,15 +368,15 @@ public final class Replica {
                 requests.sendToNewLeader(partition);
             }
             proposer.consider(partition);
-            deadlines.watch(partition);
+            requestTimers.watch(partition);
             followUpGovernance();
         }
     }
 
     private void followUpGovernance() {
-        retirements.followUp();
+        retiredKeys.followUp();
         if (governanceFollowedUp != partitions.governanceHeight()) {
-            if (partitions.rights.revisedAtHeight() > governanceFollowedUp) {
+            if (partitions.publishRights.revisedAtHeight() > governanceFollowedUp) {
                 requests.dropForbidden();
             }
             governanceFollowedUp = partitions.governanceHeight();
@@ -408,7 +411,7 @@ public final class Replica {
                 Math.max(abstaining, amnesia.isRejoining() ? 1 : 0),
                 changingView,
                 context.leaderChanges,
-                settlement.certifiedBatches(),
+                certification.certifiedBatches(),
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
@@ -432,7 +435,7 @@ public final class Replica {
         return Leadership.of(partitions.all());
     }
 
-    public Conduct conduct(int member) {
+    public MemberConduct conduct(int member) {
         return peers.conduct(member);
     }
 
@@ -442,8 +445,8 @@ public final class Replica {
     }
 
     /** While there are any, the last change of this group's keys is not complete here. */
-    public int unsealedPartitions() {
-        return retirements.unsealed();
+    public int partitionsAwaitingRekeyCheckpoint() {
+        return retiredKeys.awaitingRekeyCheckpoint();
     }
 
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
@@ -456,7 +459,7 @@ public final class Replica {
         return catchUp.bytesFetched();
     }
 
-    /** The view of each partition, by partition ID. {@link Succession} gives its leader. */
+    /** The view of each partition, by partition ID. {@link LeaderSchedule} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();
         partitions.all().forEach(partition -> views.put(partition.id, partition.view()));

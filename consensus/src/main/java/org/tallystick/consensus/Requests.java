@@ -6,7 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.tallystick.consensus.durable.SequenceState;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -23,31 +23,31 @@ final class Requests {
 
     private final Context context;
     private final Partitions partitions;
-    private final Patience patience;
-    private final Relays relays;
-    private final Allowances allowances;
-    private final RelayGates gates;
+    private final LeaderTimeout leaderTimeout;
+    private final RelaySender relaySender;
+    private final RequestMemory requestMemory;
+    private final RelayWindows gates;
 
     /** Relayed slices for partitions that this replica may be about to hear of. */
-    private final ArrayDeque<Backlog.Request> early = new ArrayDeque<>();
+    private final ArrayDeque<PublisherQueue.Request> early = new ArrayDeque<>();
 
     private long earlyBytes;
 
-    Requests(Context context, Partitions partitions, Patience patience, Relays relays) {
+    Requests(Context context, Partitions partitions, LeaderTimeout leaderTimeout, RelaySender relaySender) {
         this.context = context;
         this.partitions = partitions;
-        this.patience = patience;
-        this.relays = relays;
-        this.gates = new RelayGates(context);
-        this.allowances = new Allowances(context.seat);
+        this.leaderTimeout = leaderTimeout;
+        this.relaySender = relaySender;
+        this.gates = new RelayWindows(context);
+        this.requestMemory = new RequestMemory(context.seat);
     }
 
     /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
-    void add(Authentic slice, int origin) {
-        add(new Backlog.Request(slice, origin));
+    void add(AuthenticSlice slice, int origin) {
+        add(new PublisherQueue.Request(slice, origin));
     }
 
-    private void add(Backlog.Request request) {
+    private void add(PublisherQueue.Request request) {
         SliceHeader header = request.header();
         Partition partition = partitions.get(header.partition());
         if (partition == null) {
@@ -69,7 +69,7 @@ final class Requests {
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
                 || request.slice().isIssuedAfter(context.epochs.at(partitions.governanceHeightToPropose()))
-                || !partitions.rights.allows(
+                || !partitions.publishRights.allows(
                         partition, request.submission().slice(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
@@ -78,28 +78,29 @@ final class Requests {
     }
 
     /** An honest sender fails this only if the inspector had not yet heard of the topic, or of the member's malice. */
-    private boolean isCheckedEnough(Partition partition, Backlog.Request request) {
+    private boolean isCheckedEnough(Partition partition, PublisherQueue.Request request) {
         if (partition.checksSignatures) {
             return request.submission().admission().tags().length == 0;
         }
         return !request.slice().restsOnSuspectTag();
     }
 
-    private void queue(Partition partition, Backlog.Request request) {
+    private void queue(Partition partition, PublisherQueue.Request request) {
         SliceHeader header = request.header();
-        Backlog backlog = partition.backlogs.get(header.publisher());
-        Backlog.Request rival = backlog == null ? null : backlog.byFirstSequence.get(header.firstSequence());
+        PublisherQueue publisherQueue = partition.backlogs.get(header.publisher());
+        PublisherQueue.Request rival =
+                publisherQueue == null ? null : publisherQueue.byFirstSequence.get(header.firstSequence());
         if (rival != null && !replaces(request, rival)) {
             return;
         }
         if (!(isLocal(request)
-                ? partitions.rates.admitsFromClient(header)
-                : partitions.rates.admitsFor(partition.leader(), header))) {
+                ? partitions.rateQuotas.admitsFromClient(header)
+                : partitions.rateQuotas.admitsFor(partition.leader(), header))) {
             refuse(request, Refusal.THROTTLED);
             return;
         }
         boolean isNext = isNext(partition, request);
-        if (!allowances.hasRoom(request, isNext)) {
+        if (!requestMemory.hasRoom(request, isNext)) {
             refuse(request, Refusal.BUSY);
             return;
         }
@@ -107,30 +108,30 @@ final class Requests {
             return;
         }
         if (isLocal(request)) {
-            partitions.rates.onTaken(request.submission().slice());
+            partitions.rateQuotas.onTaken(request.submission().slice());
         }
-        if (backlog == null) {
-            backlog = new Backlog();
-            backlog.restartTimer(context.now);
-            partition.backlogs.put(header.publisher(), backlog);
+        if (publisherQueue == null) {
+            publisherQueue = new PublisherQueue();
+            publisherQueue.restartTimer(context.now);
+            partition.backlogs.put(header.publisher(), publisherQueue);
         } else if (rival != null) {
             release(rival);
         } else if (isNext) {
-            backlog.restartTimer(context.now);
+            publisherQueue.restartTimer(context.now);
         }
-        backlog.wasHeldBack |= !isNext && backlog.byFirstSequence.isEmpty();
-        backlog.byFirstSequence.put(header.firstSequence(), request);
-        allowances.take(request);
+        publisherQueue.wasHeldBack |= !isNext && publisherQueue.byFirstSequence.isEmpty();
+        publisherQueue.byFirstSequence.put(header.firstSequence(), request);
+        requestMemory.take(request);
         partition.drainedAt = -1;
         // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
         if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
-            relays.send(partition.leader(), request.submission());
+            relaySender.send(partition.leader(), request.submission());
         }
         partition.markChanged();
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
-    private boolean replaces(Backlog.Request request, Backlog.Request rival) {
+    private boolean replaces(PublisherQueue.Request request, PublisherQueue.Request rival) {
         int bySession = Long.compare(request.header().session(), rival.header().session());
         if (bySession != 0) {
             return bySession > 0;
@@ -143,7 +144,7 @@ final class Requests {
         return !isSame && request.isSigned() && !rival.isSigned();
     }
 
-    private void keepEarly(Backlog.Request request) {
+    private void keepEarly(PublisherQueue.Request request) {
         if (isLocal(request)) {
             refuse(request, Refusal.UNKNOWN_PARTITION);
             return;
@@ -156,7 +157,7 @@ final class Requests {
     }
 
     void retryEarly() {
-        List<Backlog.Request> again = List.copyOf(early);
+        List<PublisherQueue.Request> again = List.copyOf(early);
         early.clear();
         earlyBytes = 0;
         again.forEach(this::add);
@@ -168,20 +169,20 @@ final class Requests {
      */
     boolean dropUnsigned(Partition partition, int issuer) {
         boolean hadSlices = false;
-        for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
-            Backlog backlog = backlogs.next();
-            if (backlog.first().issuer() != issuer) {
+        for (Iterator<PublisherQueue> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+            PublisherQueue publisherQueue = backlogs.next();
+            if (publisherQueue.first().issuer() != issuer) {
                 continue;
             }
             hadSlices = true;
-            for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
+            for (PublisherQueue.Request request : List.copyOf(publisherQueue.byFirstSequence.values())) {
                 if (!request.isSigned()) {
-                    backlog.byFirstSequence.remove(request.header().firstSequence());
+                    publisherQueue.byFirstSequence.remove(request.header().firstSequence());
                     release(request);
                     refuse(request, Refusal.BUSY);
                 }
             }
-            if (backlog.byFirstSequence.isEmpty()) {
+            if (publisherQueue.byFirstSequence.isEmpty()) {
                 backlogs.remove();
             }
         }
@@ -197,11 +198,11 @@ final class Requests {
      * A slice may have been waiting since before its app ran into debt. Followers would refuse any batch that holds it.
      */
     void dropIndebted(Partition partition) {
-        if (partitions.rates.mayRefusePeers()) {
+        if (partitions.rateQuotas.mayRefusePeers()) {
             Sequences sequences = partition.chain.sequences();
             drop(
                     partition,
-                    request -> !partitions.rates.admitsFor(partition.leader(), request.header())
+                    request -> !partitions.rateQuotas.admitsFor(partition.leader(), request.header())
                             && !sequences.atTip(request.header().publisher()).hasPassed(request.header()),
                     Refusal.THROTTLED);
         }
@@ -214,19 +215,19 @@ final class Requests {
         }
     }
 
-    private boolean drop(Partition partition, Predicate<Backlog.Request> isUnwanted, Refusal reason) {
+    private boolean drop(Partition partition, Predicate<PublisherQueue.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
-        for (Iterator<Backlog> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
-            Backlog backlog = backlogs.next();
-            for (Backlog.Request request : List.copyOf(backlog.byFirstSequence.values())) {
+        for (Iterator<PublisherQueue> backlogs = partition.backlogs.values().iterator(); backlogs.hasNext(); ) {
+            PublisherQueue publisherQueue = backlogs.next();
+            for (PublisherQueue.Request request : List.copyOf(publisherQueue.byFirstSequence.values())) {
                 if (isUnwanted.test(request)) {
                     hadAny = true;
-                    backlog.byFirstSequence.remove(request.header().firstSequence());
+                    publisherQueue.byFirstSequence.remove(request.header().firstSequence());
                     release(request);
                     refuse(request, reason);
                 }
             }
-            if (backlog.byFirstSequence.isEmpty()) {
+            if (publisherQueue.byFirstSequence.isEmpty()) {
                 backlogs.remove();
                 partition.markChanged();
             }
@@ -234,7 +235,7 @@ final class Requests {
         return hadAny;
     }
 
-    private boolean isVoid(Backlog.Request request) {
+    private boolean isVoid(PublisherQueue.Request request) {
         return request.slice().isVoidIn(context.epochs.roster().epoch());
     }
 
@@ -245,20 +246,23 @@ final class Requests {
         }
     }
 
-    private boolean isAllowed(Partition partition, Backlog.Request request) {
-        return partitions.rights.allowsNow(partition, request.submission().slice());
+    private boolean isAllowed(Partition partition, PublisherQueue.Request request) {
+        return partitions.publishRights.allowsNow(
+                partition, request.submission().slice());
     }
 
-    boolean isOverItsRate(Partition partition, Backlog backlog) {
-        return partitions.rates.excuses(partition.leader(), backlog.first().header());
+    boolean isOverItsRate(Partition partition, PublisherQueue publisherQueue) {
+        return partitions.rateQuotas.excuses(
+                partition.leader(), publisherQueue.first().header());
     }
 
     void onCertified(Partition partition, List<Batch> batches) {
         for (int i = 0; i < batches.size() && !partition.backlogs.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
-                Backlog backlog = partition.backlogs.get(slice.header().publisher());
-                if (backlog != null) {
-                    dropPassed(partition, backlog, slice);
+                PublisherQueue publisherQueue =
+                        partition.backlogs.get(slice.header().publisher());
+                if (publisherQueue != null) {
+                    dropPassed(partition, publisherQueue, slice);
                 }
             }
         }
@@ -266,36 +270,38 @@ final class Requests {
 
     /** After a jump to a trim point, any of the waiting slices may turn out to be logged. */
     void reconsider(Partition partition) {
-        var waiting = new ArrayList<Backlog.Request>();
-        partition.backlogs.values().forEach(backlog -> waiting.addAll(backlog.byFirstSequence.values()));
+        var waiting = new ArrayList<PublisherQueue.Request>();
+        partition.backlogs.values().forEach(publisherQueue -> waiting.addAll(publisherQueue.byFirstSequence.values()));
         partition.backlogs.clear();
         waiting.forEach(this::release);
         waiting.forEach(this::add);
     }
 
-    private void dropPassed(Partition partition, Backlog backlog, Slice logged) {
+    private void dropPassed(Partition partition, PublisherQueue publisherQueue, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
         // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
-        boolean wasAwaited = backlog.first().submission().slice().digest().equals(logged.digest());
-        boolean isTimedFromTheStart = wasAwaited && backlog.isFresh && isLocal(backlog.first());
-        while (!backlog.byFirstSequence.isEmpty()
-                && state.hasPassed(backlog.first().header())) {
-            Backlog.Request request = backlog.byFirstSequence.pollFirstEntry().getValue();
+        boolean wasAwaited =
+                publisherQueue.first().submission().slice().digest().equals(logged.digest());
+        boolean isTimedFromTheStart = wasAwaited && publisherQueue.isFresh && isLocal(publisherQueue.first());
+        while (!publisherQueue.byFirstSequence.isEmpty()
+                && state.hasPassed(publisherQueue.first().header())) {
+            PublisherQueue.Request request =
+                    publisherQueue.byFirstSequence.pollFirstEntry().getValue();
             release(request);
             if (isLocal(request) && !request.submission().slice().digest().equals(logged.digest())) {
                 context.effects.passed(request.header());
             }
         }
-        if (backlog.byFirstSequence.isEmpty()) {
+        if (publisherQueue.byFirstSequence.isEmpty()) {
             partition.backlogs.remove(logged.header().publisher());
         }
-        patience.onCertified(partition, wasAwaited ? backlog.since : context.now, isTimedFromTheStart);
-        backlog.isFresh = false;
-        backlog.restartTimer(context.now);
+        leaderTimeout.onCertified(partition, wasAwaited ? publisherQueue.since : context.now, isTimedFromTheStart);
+        publisherQueue.isFresh = false;
+        publisherQueue.restartTimer(context.now);
     }
 
     /** True if nothing but the leader keeps it out of the log. */
-    boolean isNext(Partition partition, Backlog.Request request) {
+    boolean isNext(Partition partition, PublisherQueue.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
                 && isValidForEveryLeader(publisher)
@@ -312,12 +318,12 @@ final class Requests {
                 && publisher.isValidAt(context.wallMillis + marginMillis);
     }
 
-    private boolean isFull(Partition partition, Backlog.Request request) {
+    private boolean isFull(Partition partition, PublisherQueue.Request request) {
         return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
     }
 
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
-    private boolean isOverQuota(Partition partition, Backlog.Request request) {
+    private boolean isOverQuota(Partition partition, PublisherQueue.Request request) {
         return isFull(partition, request)
                 || !partitions
                         .governanceSharesFor(partition, context.wallMillis - context.tuning.clockToleranceMillis())
@@ -331,9 +337,9 @@ final class Requests {
     long longestWaitMicros() {
         long longest = 0;
         for (Partition partition : partitions.all()) {
-            for (Backlog backlog : partition.backlogs.values()) {
-                if (context.since(backlog.since) > longest && isNext(partition, backlog.first())) {
-                    longest = context.since(backlog.since);
+            for (PublisherQueue publisherQueue : partition.backlogs.values()) {
+                if (context.since(publisherQueue.since) > longest && isNext(partition, publisherQueue.first())) {
+                    longest = context.since(publisherQueue.since);
                 }
             }
         }
@@ -341,17 +347,17 @@ final class Requests {
     }
 
     void sendToNewLeader(Partition partition) {
-        for (Backlog backlog : partition.backlogs.values()) {
-            backlog.pushedAt = Context.NEVER;
-            backlog.resentAt = Context.NEVER;
-            sendLocal(partition.leader(), backlog);
+        for (PublisherQueue publisherQueue : partition.backlogs.values()) {
+            publisherQueue.pushedAt = Context.NEVER;
+            publisherQueue.resentAt = Context.NEVER;
+            sendLocal(partition.leader(), publisherQueue);
         }
     }
 
     /** In case the relay was lost. */
-    void resendToLeader(Partition partition, Backlog backlog) {
-        backlog.resentAt = context.now;
-        sendLocal(partition.leader(), backlog);
+    void resendToLeader(Partition partition, PublisherQueue publisherQueue) {
+        publisherQueue.resentAt = context.now;
+        sendLocal(partition.leader(), publisherQueue);
     }
 
     /**
@@ -359,41 +365,42 @@ final class Requests {
      * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader
      * at first. If the slice still waits, a liar may have shown it to this replica alone, whose lone complaint would never end.
      */
-    void pushLate(Partition partition, Backlog backlog, boolean isLeaderDown) {
-        backlog.pushedAt = context.now;
-        Backlog.Request first = backlog.first();
+    void pushLate(Partition partition, PublisherQueue publisherQueue, boolean isLeaderDown) {
+        publisherQueue.pushedAt = context.now;
+        PublisherQueue.Request first = publisherQueue.first();
         if (!isLocal(first)) {
-            relays.send(partition.leader(), first.submission());
+            relaySender.send(partition.leader(), first.submission());
         }
         if (isLocal(first)
                 || partition.leader() == context.self()
                 || (!first.isSigned() && !isLeaderDown)
-                || context.since(Math.max(backlog.since, partition.timers.leaderSince)) >= SHOW_TO_ALL_MICROS) {
+                || context.since(Math.max(publisherQueue.since, partition.partitionTimes.leaderSince))
+                        >= SHOW_TO_ALL_MICROS) {
             for (int member = 0; member < context.seat.size(); member++) {
                 if (member != partition.leader()) {
-                    relays.send(member, first.submission(), !isLeaderDown);
+                    relaySender.send(member, first.submission(), !isLeaderDown);
                 }
             }
         }
     }
 
-    private void sendLocal(int member, Backlog backlog) {
-        for (Backlog.Request request : backlog.byFirstSequence.values()) {
+    private void sendLocal(int member, PublisherQueue publisherQueue) {
+        for (PublisherQueue.Request request : publisherQueue.byFirstSequence.values()) {
             if (isLocal(request)) {
-                relays.send(member, request.submission());
+                relaySender.send(member, request.submission());
             }
         }
     }
 
     /** The caller removes the backlog from its partition. */
-    void giveUp(Partition partition, Backlog backlog) {
-        for (Backlog.Request request : backlog.byFirstSequence.values()) {
+    void giveUp(Partition partition, PublisherQueue publisherQueue) {
+        for (PublisherQueue.Request request : publisherQueue.byFirstSequence.values()) {
             release(request);
             refuse(request, reasonToGiveUp(partition, request));
         }
     }
 
-    private Refusal reasonToGiveUp(Partition partition, Backlog.Request request) {
+    private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {
         if (context.diskShares.isFullFor(request.header())) {
             return Refusal.OVER_DISK_SHARE;
         } else if (isOverQuota(partition, request)) {
@@ -407,18 +414,18 @@ final class Requests {
         gates.resume(this::add);
     }
 
-    private void release(Backlog.Request request) {
-        allowances.release(request);
+    private void release(PublisherQueue.Request request) {
+        requestMemory.release(request);
         gates.release(request);
     }
 
-    private void refuse(Backlog.Request request, Refusal reason) {
+    private void refuse(PublisherQueue.Request request, Refusal reason) {
         if (isLocal(request)) {
             context.effects.refused(request.header(), reason);
         }
     }
 
-    private boolean isLocal(Backlog.Request request) {
+    private boolean isLocal(PublisherQueue.Request request) {
         return request.origin() == context.self();
     }
 }

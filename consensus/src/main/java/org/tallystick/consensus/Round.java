@@ -25,7 +25,7 @@ final class Round {
     int openSlots;
     boolean hasAskedForViews;
 
-    private final Tally[] tallies;
+    private final VoteCount[] voteCounts;
     private final BitSet[] unsaid = new BitSet[PHASES];
     private final int quorum;
 
@@ -36,10 +36,10 @@ final class Round {
         arrivedAtWallMillis = context.wallMillis;
         openSlots = bundle.size();
         quorum = context.seat.quorum();
-        tallies = new Tally[] {
-            new Tally(openSlots, quorum, quorum),
-            new Tally(openSlots, quorum, quorum),
-            new Tally(openSlots, quorum, context.seat.maxFaulty() + 1)
+        voteCounts = new VoteCount[] {
+            new VoteCount(openSlots, quorum, quorum),
+            new VoteCount(openSlots, quorum, quorum),
+            new VoteCount(openSlots, quorum, context.seat.maxFaulty() + 1)
         };
         for (int phase = 0; phase < PHASES; phase++) {
             unsaid[phase] = new BitSet(openSlots);
@@ -50,12 +50,12 @@ final class Round {
         }
     }
 
-    Tally tally(Phase phase) {
-        return tallies[phase.ordinal()];
+    VoteCount voteCount(Phase phase) {
+        return voteCounts[phase.ordinal()];
     }
 
     Quorum quorum(Phase phase) {
-        return new Quorum(phase, bundle, tally(phase).votes(), quorum);
+        return new Quorum(phase, bundle, voteCount(phase).votes(), quorum);
     }
 
     /** Returns true if it is the first since the last flush. */

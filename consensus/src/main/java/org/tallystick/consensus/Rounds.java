@@ -69,7 +69,7 @@ final class Rounds {
             List<EarlyVote> early = voter.earlyVotes.remove(round.bundle.id());
             if (early != null) {
                 voter.earlyVoteCount -= early.size();
-                early.forEach(each -> round.tally(each.phase()).count(each.vote()));
+                early.forEach(each -> round.voteCount(each.phase()).count(each.vote()));
             }
         }
     }
@@ -117,7 +117,7 @@ final class Rounds {
 
     void forgetVotesOf(int member) {
         forEach(round -> Arrays.stream(Phase.values())
-                .forEach(phase -> round.tally(phase).forget(member)));
+                .forEach(phase -> round.voteCount(phase).forget(member)));
         shares.get(member).earlyVotes.clear();
         shares.get(member).earlyVoteCount = 0;
     }

@@ -43,7 +43,7 @@ final class Slot {
     }
 
     int votes(Phase phase) {
-        return round.tally(phase).votesFor(index);
+        return round.voteCount(phase).votesFor(index);
     }
 
     int costBytes() {

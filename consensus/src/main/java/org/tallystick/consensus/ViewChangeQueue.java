@@ -48,12 +48,12 @@ final class ViewChangeQueue {
         long turnBeganAt = Context.NEVER;
 
         Change(Partition partition, long view, boolean blames) {
-            Ballots.Ask own = partition.ballots().ownAsk;
+            ViewVotes.Ask own = partition.viewVotes().ownAsk;
             this.partition = partition;
             this.fromView = partition.view();
             this.view = view;
             this.blames = blames;
-            this.lastTurnAt = own == null ? partition.timers.viewEnteredAt : own.at();
+            this.lastTurnAt = own == null ? partition.partitionTimes.viewEnteredAt : own.at();
         }
 
         boolean isOfGovernance() {
@@ -62,14 +62,14 @@ final class ViewChangeQueue {
     }
 
     private final Context context;
-    private final Patience patience;
+    private final LeaderTimeout leaderTimeout;
     private final List<SortedSet<Change>> byLeader;
     private final Map<Partition, Change> byPartition = new HashMap<>();
 
     private boolean isServiceDue;
 
-    ViewChangeQueue(Context context, Patience patience) {
-        this.patience = patience;
+    ViewChangeQueue(Context context, LeaderTimeout leaderTimeout) {
+        this.leaderTimeout = leaderTimeout;
         this.context = context;
         byLeader = Stream.<SortedSet<Change>>generate(() -> new TreeSet<>(ORDER))
                 .limit(context.seat.size())
@@ -132,11 +132,11 @@ final class ViewChangeQueue {
     private boolean isOver(Change change) {
         Partition partition = change.partition;
         long since = change.turnBeganAt == Context.NEVER ? change.wantedAt : change.turnBeganAt;
-        if (context.since(since) > 2 * patience.micros()) {
+        if (context.since(since) > 2 * leaderTimeout.micros()) {
             return true;
         }
         return partition.view() == change.fromView
-                ? change.blames && partition.timers.certifiedAt > change.wantedAt
+                ? change.blames && partition.partitionTimes.certifiedAt > change.wantedAt
                 : partition.isStarted() || partition.view() != change.view;
     }
 

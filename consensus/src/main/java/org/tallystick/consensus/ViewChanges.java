@@ -20,25 +20,25 @@ final class ViewChanges {
 
     private final Context context;
     private final Peers peers;
-    private final Detective detective;
+    private final EvidenceFinder evidenceFinder;
     private final ViewChangeQueue queue;
-    private final Patience patience;
+    private final LeaderTimeout leaderTimeout;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
 
-    ViewChanges(Context context, Peers peers, Patience patience, Detective detective) {
-        this.queue = new ViewChangeQueue(context, patience);
-        this.detective = detective;
+    ViewChanges(Context context, Peers peers, LeaderTimeout leaderTimeout, EvidenceFinder evidenceFinder) {
+        this.queue = new ViewChangeQueue(context, leaderTimeout);
+        this.evidenceFinder = evidenceFinder;
         this.context = context;
         this.peers = peers;
-        this.patience = patience;
+        this.leaderTimeout = leaderTimeout;
     }
 
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     void complain(Partition partition) {
-        Ballots.Ask own = partition.ballots().ownAsk;
-        if (own == null || !own.blames() || context.since(own.at()) >= patience.leastMicros()) {
+        ViewVotes.Ask own = partition.viewVotes().ownAsk;
+        if (own == null || !own.blames() || context.since(own.at()) >= leaderTimeout.leastMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
         }
@@ -74,7 +74,7 @@ final class ViewChanges {
         for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             if ((newlyUnfit >> partition.leader() & 1) != 0
-                    && partition.ballots().hasBlame(partition.view(), oldestLiveAsk(partition))) {
+                    && partition.viewVotes().hasBlame(partition.view(), oldestLiveAsk(partition))) {
                 complain(partition);
             }
         }
@@ -100,7 +100,7 @@ final class ViewChanges {
     }
 
     private boolean mayHurry(Partition partition) {
-        return !isComplaining(partition) && partition.timers.tryHurry(context.now, partition.view());
+        return !isComplaining(partition) && partition.partitionTimes.tryHurry(context.now, partition.view());
     }
 
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
@@ -115,7 +115,8 @@ final class ViewChanges {
     }
 
     private boolean isViewNew(Partition partition) {
-        return context.since(partition.timers.viewEnteredAt) < 2 * partition.timers.backOff(patience.leastMicros());
+        return context.since(partition.partitionTimes.viewEnteredAt)
+                < 2 * partition.partitionTimes.backOff(leaderTimeout.leastMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -133,10 +134,10 @@ final class ViewChanges {
             remind(partition, view, blames);
             return;
         }
-        Ballots.@Nullable Ask[] asks = partition.ballots().asks;
-        Ballots.Ask earlier = asks[member];
+        ViewVotes.@Nullable Ask[] asks = partition.viewVotes().asks;
+        ViewVotes.Ask earlier = asks[member];
         if (earlier == null || !earlier.blames() || earlier.view() <= view || earlier.at() < oldestLiveAsk(partition)) {
-            asks[member] = new Ballots.Ask(view, blames, context.now);
+            asks[member] = new ViewVotes.Ask(view, blames, context.now);
         }
         if (blames && !peers.isFit(partition.leader()) && peers.standing() == Standing.CURRENT) {
             // The asker has work here. This replica need not see that work to agree about the leader.
@@ -154,53 +155,54 @@ final class ViewChanges {
                 ask(partition, view, false);
             }
         }
-        tally(partition);
+        countAsks(partition);
     }
 
     /** Tells a member that asks for a view long past where the others are. */
     private void remind(Partition partition, long askedFor, boolean blames) {
-        Ballots ballots = partition.ballots();
+        ViewVotes viewVotes = partition.viewVotes();
         boolean mayBeReminder = blames && askedFor == partition.view();
-        long quietSince = Math.max(ballots.remindedAt, partition.timers.viewEnteredAt);
+        long quietSince = Math.max(viewVotes.remindedAt, partition.partitionTimes.viewEnteredAt);
         if (partition.maySpeak()
                 && !mayBeReminder
-                && context.since(quietSince) >= 2 * patience.leastMicros()
+                && context.since(quietSince) >= 2 * leaderTimeout.leastMicros()
                 && !isComplaining(partition)) {
-            ballots.remindedAt = context.now;
-            context.outbox.say(new Statement.AskView(partition.id, partition.view(), true));
+            viewVotes.remindedAt = context.now;
+            context.groupCommit.say(new Statement.AskView(partition.id, partition.view(), true));
         }
     }
 
-    private void tally(Partition partition) {
-        Ballots ballots = partition.ballots();
+    private void countAsks(Partition partition) {
+        ViewVotes viewVotes = partition.viewVotes();
         long toEnter = highestWith(context.seat.quorum(), partition);
         if (toEnter > partition.view()) {
-            if (!ballots.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
-                peers.onDeposed(partition.leader(), ballots.timedOutAt > oldestLiveAsk(partition));
+            if (!viewVotes.wasPlanned(toEnter) && partition.leaderOf(toEnter) != partition.leader()) {
+                peers.onDeposed(partition.leader(), viewVotes.timedOutAt > oldestLiveAsk(partition));
             }
-            if (partition.timers.viewEnteredAt == Context.NEVER) {
-                patience.onFirstViewChange();
+            if (partition.partitionTimes.viewEnteredAt == Context.NEVER) {
+                leaderTimeout.onFirstViewChange();
             }
             partition.enter(toEnter);
             report(partition);
         }
         long toJoin = highestWith(context.seat.maxFaulty() + 1, partition);
         if (toJoin > partition.view()) {
-            boolean blames = ballots.supporters(toJoin, oldestLiveAsk(partition), true) > context.seat.maxFaulty();
+            boolean blames = viewVotes.supporters(toJoin, oldestLiveAsk(partition), true) > context.seat.maxFaulty();
             ask(partition, toJoin, blames || isComplaining(partition));
         }
     }
 
     private long highestWith(int supporters, Partition partition) {
-        Ballots ballots = partition.ballots();
+        ViewVotes viewVotes = partition.viewVotes();
         long highest = partition.view();
         // Nearly always all ask for the same view, and one count will do.
         long counted = highest;
-        for (Ballots.Ask candidate : ballots.asks) {
+        for (ViewVotes.Ask candidate : viewVotes.asks) {
             if (candidate != null && candidate.view() > highest && candidate.view() != counted) {
                 counted = candidate.view();
-                highest =
-                        ballots.supporters(counted, oldestLiveAsk(partition), false) >= supporters ? counted : highest;
+                highest = viewVotes.supporters(counted, oldestLiveAsk(partition), false) >= supporters
+                        ? counted
+                        : highest;
             }
         }
         return highest;
@@ -208,20 +210,20 @@ final class ViewChanges {
 
     private void ask(Partition partition, long view, boolean blames) {
         if (maySay(partition, view, blames)) {
-            Ballots ballots = partition.ballots();
-            ballots.repeats = isFutile(partition) ? ballots.repeats + 1 : 0;
-            ballots.ownAsk = new Ballots.Ask(view, blames, context.now);
+            ViewVotes viewVotes = partition.viewVotes();
+            viewVotes.repeats = isFutile(partition) ? viewVotes.repeats + 1 : 0;
+            viewVotes.ownAsk = new ViewVotes.Ask(view, blames, context.now);
             partition.noteAsked(view);
-            context.outbox.say(new Statement.AskView(partition.id, view, blames));
+            context.groupCommit.say(new Statement.AskView(partition.id, view, blames));
             if (blames) {
-                detective.onBlamingLeader(partition);
+                evidenceFinder.onBlamingLeader(partition);
             }
         }
     }
 
     /** Within a gap an ask only gets stronger. Two plans that took turns would each set off the other, for ever. */
     private boolean maySay(Partition partition, long view, boolean blames) {
-        Ballots.Ask own = partition.ballots().ownAsk;
+        ViewVotes.Ask own = partition.viewVotes().ownAsk;
         boolean isSaid = own != null
                 && (own.blames() == blames ? own.view() >= view : own.blames())
                 && context.since(own.at()) < gapMicros(partition);
@@ -230,7 +232,8 @@ final class ViewChanges {
 
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
-        return patience.leastMicros() * (1 + (isFutile(partition) ? partition.ballots().repeats / REPEATS_PER_GAP : 0));
+        return leaderTimeout.leastMicros()
+                * (1 + (isFutile(partition) ? partition.viewVotes().repeats / REPEATS_PER_GAP : 0));
     }
 
     /**
@@ -238,8 +241,8 @@ final class ViewChanges {
      * comes and goes can bring the gap down to one period, and no further.
      */
     private boolean isFutile(Partition partition) {
-        Ballots.Ask own = partition.ballots().ownAsk;
-        return own != null && own.at() > Math.max(partition.timers.certifiedAt, peers.lastBackInTouchAt());
+        ViewVotes.Ask own = partition.viewVotes().ownAsk;
+        return own != null && own.at() > Math.max(partition.partitionTimes.certifiedAt, peers.lastBackInTouchAt());
     }
 
     private void report(Partition partition) {
@@ -247,22 +250,23 @@ final class ViewChanges {
             return;
         }
         var echoes = new ArrayList<Statement.Echo>();
-        partition.ballots().nonces.forEach((member, nonce) -> {
+        partition.viewVotes().nonces.forEach((member, nonce) -> {
             if (partition.view() > nonce.floor() && peers.isRejoining(member, nonce.boot())) {
                 echoes.add(new Statement.Echo(member, nonce.boot()));
             }
         });
-        context.outbox.say(
-                new Statement.Report(partition.view(), partition.lock().leaf(), echoes));
+        context.groupCommit.say(
+                new Statement.ViewChange(partition.view(), partition.lock().leaf(), echoes));
     }
 
     private boolean isComplaining(Partition partition) {
-        Ballots.Ask own = partition.ballots().ownAsk;
+        ViewVotes.Ask own = partition.viewVotes().ownAsk;
         return own != null && own.blames() && context.since(own.at()) < 2 * gapMicros(partition);
     }
 
     /** While a partition stands still its asks stand too, however far apart they come. */
     private long oldestLiveAsk(Partition partition) {
-        return Math.min(context.now - ASK_LIFETIME_PERIODS * patience.leastMicros(), partition.timers.certifiedAt);
+        return Math.min(
+                context.now - ASK_LIFETIME_PERIODS * leaderTimeout.leastMicros(), partition.partitionTimes.certifiedAt);
     }
 }

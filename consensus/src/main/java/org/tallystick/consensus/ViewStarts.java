@@ -23,28 +23,28 @@ final class ViewStarts {
     private static final long GIVE_UP_MICROS = 30_000_000;
 
     private final Context context;
-    private final Settlement settlement;
-    private final Rations rations;
+    private final Certification certification;
+    private final AnswerLimiter answerLimiter;
     private final Set<Partition> waiting = new LinkedHashSet<>();
     private final List<NewView> toBroadcast = new ArrayList<>();
 
-    ViewStarts(Context context, Settlement settlement) {
+    ViewStarts(Context context, Certification certification) {
         this.context = context;
-        this.settlement = settlement;
-        this.rations = new Rations(context);
+        this.certification = certification;
+        this.answerLimiter = new AnswerLimiter(context);
     }
 
-    boolean wantsReport(Partition partition, Statement.Report report) {
-        return report.view() >= partition.view()
-                && (partition.hasForgotten || partition.leaderOf(report.view()) == context.self());
+    boolean wantsReport(Partition partition, Statement.ViewChange viewChange) {
+        return viewChange.view() >= partition.view()
+                && (partition.hasForgotten || partition.leaderOf(viewChange.view()) == context.self());
     }
 
     /**
      * The latest stands, not the highest. A report that was overtaken is repeated with its sender's next complaint, whereas
      * one for an absurd view would silence its sender here for good, long after whatever ailed it was mended.
      */
-    void onReport(Partition partition, Signed<Statement.Report> report) {
-        partition.ballots().reports.put(report.signer(), report);
+    void onReport(Partition partition, Signed<Statement.ViewChange> report) {
+        partition.viewVotes().reports.put(report.signer(), report);
         partition.markChanged();
     }
 
@@ -54,23 +54,23 @@ final class ViewStarts {
             partition.enter(start.view());
         }
         if (start.view() == partition.view() && !partition.isStarted()) {
-            partition.ballots().start = start;
+            partition.viewVotes().start = start;
             partition.markChanged();
         }
     }
 
     void onViewQuery(int member, Partition partition) {
-        NewView start = partition.leader() == context.self() ? partition.ballots().start : null;
-        if (start != null && rations.allows(member)) {
-            rations.spend(member, 0);
+        NewView start = partition.leader() == context.self() ? partition.viewVotes().start : null;
+        if (start != null && answerLimiter.allows(member)) {
+            answerLimiter.spend(member, 0);
             context.effects.send(member, new NewViews(List.of(start)));
         }
     }
 
     void onLockQuery(int member, Partition partition, long askerHeight) {
-        LockChain lock = rations.allows(member) ? partition.lockChainAbove(askerHeight) : null;
+        LockChain lock = answerLimiter.allows(member) ? partition.lockChainAbove(askerHeight) : null;
         if (lock != null) {
-            rations.spend(member, lock.batchBytes());
+            answerLimiter.spend(member, lock.batchBytes());
             context.effects.send(member, lock);
         }
     }
@@ -87,8 +87,8 @@ final class ViewStarts {
         }
         Leaf own = partition.lock().leaf();
         if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
-            if (context.custody.admitsLock(member, chain.batchBytes(), context.now)) {
-                settlement.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
+            if (context.uncertifiedBytes.admitsLock(member, chain.batchBytes(), context.now)) {
+                certification.adopt(partition, chain.proof().bare(), chain.batches(), keysThrough, member);
             }
         } else if (own.outranks(chain.proof().leaf())) {
             // No view will inherit the sender's lock, and it must hold those batches until it has a higher one.
@@ -98,7 +98,7 @@ final class ViewStarts {
 
     /** Any other lock that is not higher would be written to the disk and let go again, as often as a liar liked. */
     private static boolean bringsBase(Partition partition, LockChain chain) {
-        NewView start = partition.ballots().start;
+        NewView start = partition.viewVotes().start;
         return start != null
                 && partition.awaitsBase()
                 && chain.batches().stream()
@@ -109,7 +109,7 @@ final class ViewStarts {
         if (partition.isStarted()) {
             return;
         }
-        NewView start = partition.ballots().start;
+        NewView start = partition.viewVotes().start;
         if (start != null) {
             follow(partition, start);
         } else if (partition.leader() == context.self() && partition.maySpeak() && !partition.needsRenewal()) {
@@ -119,7 +119,7 @@ final class ViewStarts {
 
     private void follow(Partition partition, NewView start) {
         if (partition.startFrom(start.base())) {
-            partition.ballots().start = null;
+            partition.viewVotes().start = null;
         } else {
             queryLocks(partition, List.of(partition.leader()));
         }
@@ -130,13 +130,13 @@ final class ViewStarts {
      * the leader holds its proof and batches, so a liar cannot wedge the view with a lock that nobody can supply.
      */
     private void lead(Partition partition) {
-        if (partition.ballots().reports.size() < context.seat.quorum()) {
+        if (partition.viewVotes().reports.size() < context.seat.quorum()) {
             return;
         }
         Lock lock = partition.lock();
-        var covered = new ArrayList<Signed<Statement.Report>>();
+        var covered = new ArrayList<Signed<Statement.ViewChange>>();
         var higher = new ArrayList<Integer>();
-        for (Signed<Statement.Report> report : partition.ballots().reportsFor(partition.view())) {
+        for (Signed<Statement.ViewChange> report : partition.viewVotes().reportsFor(partition.view())) {
             if (report.statement().lock().outranks(lock.leaf())) {
                 higher.add(report.signer());
             } else {
@@ -157,20 +157,20 @@ final class ViewStarts {
                 isVouchedFor || lock.proof() == null ? null : lock.proof().get();
         if ((isVouchedFor || proof != null) && partition.startFrom(lock.leaf())) {
             var start = new NewView(partition.view(), lock.leaf(), proof, covered);
-            partition.ballots().start = start;
+            partition.viewVotes().start = start;
             partition.mayPropose = true;
             toBroadcast.add(start);
         }
     }
 
     /** A rejoining member needs the locks in a quorum of echoing reports settled, so the base had better cover them. */
-    private boolean awaitsEchoes(Partition partition, List<Signed<Statement.Report>> reports) {
+    private boolean awaitsEchoes(Partition partition, List<Signed<Statement.ViewChange>> reports) {
         long echoing = reports.stream()
                 .filter(report -> !report.statement().echoes().isEmpty())
                 .count();
         if (echoing > context.seat.maxFaulty()
                 && echoing < context.seat.quorum()
-                && context.since(partition.timers.viewEnteredAt) < ECHO_WAIT_MICROS) {
+                && context.since(partition.partitionTimes.viewEnteredAt) < ECHO_WAIT_MICROS) {
             waiting.add(partition);
             return true;
         }
@@ -178,11 +178,11 @@ final class ViewStarts {
     }
 
     private void queryLocks(Partition partition, List<Integer> members) {
-        if (context.since(partition.timers.viewEnteredAt) < GIVE_UP_MICROS) {
+        if (context.since(partition.partitionTimes.viewEnteredAt) < GIVE_UP_MICROS) {
             waiting.add(partition);
         }
-        if (context.since(partition.ballots().queriedAt) >= QUERY_INTERVAL_MICROS) {
-            partition.ballots().queriedAt = context.now;
+        if (context.since(partition.viewVotes().queriedAt) >= QUERY_INTERVAL_MICROS) {
+            partition.viewVotes().queriedAt = context.now;
             var query = new LockQuery(new Height(partition.id, partition.certifiedHeight()));
             members.stream()
                     .filter(member -> member != context.self())

@@ -30,7 +30,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Refusal;
 
 /** Two lying members, and any apps that they care to vouch for, do their worst with messages that are all well signed. */
@@ -62,7 +62,7 @@ class AttackTest {
     @Test
     void twoLiarsCannotPassAPartitionBackAndForthToKeepASliceOut() {
         group.createPartitions(MEMBERS);
-        int accomplice = Succession.leader(LIAR, 1, MEMBERS);
+        int accomplice = LeaderSchedule.leader(LIAR, 1, MEMBERS);
         List.of(LIAR, accomplice)
                 .forEach(member -> group.hosts.get(member).sends = message -> !(message instanceof Proposal));
         var viewsSeen = new HashSet<Long>();
@@ -212,7 +212,7 @@ class AttackTest {
         Batch batch = Batch.after(farAhead, 0, 0, group.wallMillis(), 1, List.of(slice.slice()));
 
         LongStream.iterate(1, view -> view + 1)
-                .filter(view -> Succession.leader(partition, view, MEMBERS) == LIAR)
+                .filter(view -> LeaderSchedule.leader(partition, view, MEMBERS) == LIAR)
                 .limit(Rounds.MAX_ROUNDS_PER_PROPOSER)
                 .forEach(view -> liar.deliver(0, new Proposal(List.of(new Proposal.Entry(view, batch, List.of())))));
         group.runFor(SECOND);
@@ -231,8 +231,8 @@ class AttackTest {
                 0,
                 ChainHead.genesis(group.roster.exchange(), partition).hash());
         for (long view = 1_000_000; view < 1_000_000 + MEMBERS; view++) {
-            liar.lie(new Statement.Report(view, noLock, List.of()));
-            group.hosts.get(6).lie(new Statement.Report(view, noLock, List.of()));
+            liar.lie(new Statement.ViewChange(view, noLock, List.of()));
+            group.hosts.get(6).lie(new Statement.ViewChange(view, noLock, List.of()));
         }
         group.runFor(10 * SECOND);
 

@@ -13,7 +13,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 class EquivocationTest {
     private static final int PARTITION = 1;
@@ -62,7 +62,7 @@ class EquivocationTest {
         seven.createPartitions(1);
         seven.runFor(500_000);
         seven.hosts.get(LEADER).isUp = false;
-        MemoryGroup.Host next = seven.hosts.get(Succession.leader(PARTITION, 1, 7));
+        MemoryGroup.Host next = seven.hosts.get(LeaderSchedule.leader(PARTITION, 1, 7));
         next.syncMicros = SLOW_SYNC_MICROS;
         var said = new ArrayList<Class<?>>();
         next.sends = message -> {
@@ -76,7 +76,7 @@ class EquivocationTest {
         seven.submit(0, 0, 0, List.of(PARTITION), new byte[1]);
         seven.runUntil(() -> next.height(PARTITION) == 1);
 
-        assertThat(said).containsSubsequence(NewViews.class, Statement.Report.class, Proposal.class);
+        assertThat(said).containsSubsequence(NewViews.class, Statement.ViewChange.class, Proposal.class);
     }
 
     private void proposeToTheLast(Function<Proposal.Entry, List<Proposal.Entry>> instead) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.Waiting;
+import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.wire.Standing;
 
 /** The times here are simulated, so they are the same on any machine. */
@@ -114,7 +114,7 @@ class FailingOverTest {
             MemoryGroup.Host host = group.hosts.get(member);
             if (!host.equals(leader)) {
                 var seat = new Seat(group.roster, 0, member);
-                host.broadcast(Waiting.sign(seat, group.signingKeyOf(member), group.wallMillis(), 2_000));
+                host.broadcast(WaitNotice.sign(seat, group.signingKeyOf(member), group.wallMillis(), 2_000));
             }
         }
 
@@ -144,9 +144,9 @@ class FailingOverTest {
         group.hosts.get(1).replica.leave();
         group.runFor(500 * MILLISECOND);
 
-        group.runUntil(() -> leader.replica.leave() != Leaving.HANDING_OVER);
+        group.runUntil(() -> leader.replica.leave() != ShutdownProgress.HANDING_OVER);
 
-        assertThat(leader.replica.leave()).isEqualTo(Leaving.HANDED_OVER);
+        assertThat(leader.replica.leave()).isEqualTo(ShutdownProgress.HANDED_OVER);
         assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
     }
 }

@@ -7,11 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.TagKey;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -40,7 +40,7 @@ class FalseBlameTest {
         Submission bait = badSignatureTaggedForTheLeader();
 
         liar.deliver(LEADER, new Relay(List.of(bait)));
-        liar.deliver(LEADER, Doubt.of(bait.slice(), bait.admission()));
+        liar.deliver(LEADER, BadSignature.of(bait.slice(), bait.admission()));
         group.runFor(SECOND / 10);
 
         assertThatTheLeaderLogsAnHonestSlice();
@@ -50,7 +50,7 @@ class FalseBlameTest {
     void aSliceThatWasTakenOnItsTagLongBeforeTheProofIsNotProposedAfterIt() {
         Submission bait = badSignatureTaggedForTheLeader();
         liar.deliver(LEADER, new Relay(List.of(bait)));
-        liar.deliver(LEADER, Doubt.of(bait.slice(), bait.admission()));
+        liar.deliver(LEADER, BadSignature.of(bait.slice(), bait.admission()));
         group.runFor(50 * SECOND);
         group.runFor(50 * SECOND);
 
@@ -97,6 +97,6 @@ class FalseBlameTest {
                 new SliceHeader(group.publisher(1), PARTITION, 0, 0, 1, records.root()), group.unsigned(), records));
         byte[] tags = Arrays.copyOf(tagged.admission().tags(), (LEADER + 1) * TagKey.TAG_BYTES);
         Arrays.fill(tags, 0, LEADER * TagKey.TAG_BYTES, (byte) 0);
-        return new Submission(tagged.slice(), new Admission(tags));
+        return new Submission(tagged.slice(), new Authenticator(tags));
     }
 }

@@ -30,7 +30,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A recovery has given up certified batches, and members 5 and 6 still hold them. Their certificates are as valid as ever. */
 class LostBranchTest {
@@ -40,7 +40,7 @@ class LostBranchTest {
     private static final RecoveryBases FIRST = new RecoveryBases(1, List.of());
 
     /** Above any that the five reach by themselves. */
-    private static final long NEW_VIEW = Succession.firstViewOf(1, 7) + 100;
+    private static final long NEW_VIEW = LeaderSchedule.firstViewOf(1, 7) + 100;
 
     private final MemoryGroup group = new MemoryGroup(7);
     private final List<MemoryGroup.Host> five = group.hosts.subList(0, 5);
@@ -222,8 +222,8 @@ class LostBranchTest {
             if (message instanceof Envelope envelope) {
                 envelope.statements().stream()
                         .filter(statement -> switch (statement) {
-                            case Statement.Report report ->
-                                report.partition() == GOVERNANCE && report.view() >= 1L << 40;
+                            case Statement.ViewChange viewChange ->
+                                viewChange.partition() == GOVERNANCE && viewChange.view() >= 1L << 40;
                             // A node that knows of no recovery may join the asks that take it into the first such view.
                             case Statement.AskView ask -> ask.partition() == GOVERNANCE && ask.view() > NEW_VIEW;
                             default -> false;
@@ -279,7 +279,7 @@ class LostBranchTest {
                 number,
                 logs,
                 member -> logs.get(member).stream()
-                                .anyMatch(range -> Succession.recoveryOf(
+                                .anyMatch(range -> LeaderSchedule.recoveryOf(
                                                 range.certificate().leaf().view())
                                         == 1)
                         ? FIRST

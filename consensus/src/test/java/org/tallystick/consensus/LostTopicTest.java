@@ -27,7 +27,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.Provenance;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * A recovery has lost a topic's creation, and the proof of its placement is as valid as ever. If another topic got the same
@@ -41,7 +41,7 @@ class LostTopicTest {
 
     /** The second recovery also loses all trace of the first. */
     @ParameterizedTest
-    @ValueSource(ints = {2, Succession.MAX_RECOVERY})
+    @ValueSource(ints = {2, LeaderSchedule.MAX_RECOVERY})
     void noLostPlacementCoversALaterTopicsPartitions(int secondNumber) throws InvalidProofException {
         PlacementProof first = create("sandbox");
         loseEverything(1);

@@ -18,13 +18,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
-import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -44,9 +44,9 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Propose;
-import org.tallystick.ledger.governance.Vote;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -133,12 +133,12 @@ final class MemoryGroup {
         }
     }
 
-    Propose proposal(Motion motion) {
-        return Propose.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
+    OpenMotion proposal(Motion motion) {
+        return OpenMotion.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
     }
 
-    Vote vote(Motion motion, int member, boolean approves) {
-        return Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, approves);
+    MotionVote vote(Motion motion, int member, boolean approves) {
+        return MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, approves);
     }
 
     void govern(Encodable record) {
@@ -165,7 +165,7 @@ final class MemoryGroup {
         host.later(0, () -> {
             for (int i = 0; i < headers.size(); i++) {
                 var slice = new Slice(headers.get(i), authorships.get(i), records);
-                host.replica.onSubmission(host.inspect(new Submission(slice, Admission.of(tagKeys, slice))));
+                host.replica.onSubmission(host.inspect(new Submission(slice, Authenticator.of(tagKeys, slice))));
             }
         });
     }
@@ -196,7 +196,7 @@ final class MemoryGroup {
         List<TagKey> tagKeys = tagKeysOf(issued.app());
         return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
-                .map(slice -> new Submission(slice, Admission.of(tagKeys, slice)))
+                .map(slice -> new Submission(slice, Authenticator.of(tagKeys, slice)))
                 .toList();
     }
 
@@ -229,7 +229,7 @@ final class MemoryGroup {
                     Authorship.sign(roster.exchange(), issued, own.signing(), List.of(header))
                             .getFirst(),
                     records);
-            return new Submission(slice, Admission.of(tagKeys, slice));
+            return new Submission(slice, Authenticator.of(tagKeys, slice));
         }
     }
 
@@ -249,7 +249,7 @@ final class MemoryGroup {
 
     /** For a slice of a {@link #publisher}. */
     Submission tagged(Slice slice) {
-        return new Submission(slice, Admission.of(tagKeysOf(credential.app()), slice));
+        return new Submission(slice, Authenticator.of(tagKeysOf(credential.app()), slice));
     }
 
     Inspector inspectorOf(int member) {
@@ -370,13 +370,13 @@ final class MemoryGroup {
         private final Map<Digest, Batch> held = new HashMap<>();
         private final int member;
 
-        private final Notary notary;
+        private final EnvelopeSigner envelopeSigner;
         private long wakeAt = Long.MAX_VALUE;
 
         Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
-            notary = new Notary(seat, keys.get(member).signing(), this::sync);
+            envelopeSigner = new EnvelopeSigner(seat, keys.get(member).signing(), this::sync);
             replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), disk, this);
             later(0, () -> {});
         }
@@ -403,9 +403,9 @@ final class MemoryGroup {
             later(0, () -> slices.forEach(slice -> replica.onSubmission(inspect(slice))));
         }
 
-        Authentic inspect(Submission slice) {
-            if (inspector.inspect(slice, false) instanceof Authentic authentic) {
-                return authentic;
+        AuthenticSlice inspect(Submission slice) {
+            if (inspector.inspect(slice, false) instanceof AuthenticSlice authenticSlice) {
+                return authenticSlice;
             }
             throw new NoSuchElementException("The slice was declined");
         }
@@ -452,7 +452,7 @@ final class MemoryGroup {
         @Override
         public void flush(Flush flush) {
             later(syncMicros, () -> {
-                List<Envelope> envelopes = notary.seal(flush);
+                List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
                 envelopes.forEach(this::broadcast);
                 replica.onFlushed(envelopes);
             });

@@ -10,18 +10,18 @@ class PeersTest {
     private final MemoryGroup.Host host = new MemoryGroup(7).hosts.getFirst();
     private final Context context = new Context(host.seat, Tuning.DEFAULT, 1, 0, host);
     private final Accusations accusations = new Accusations(context);
-    private final Patience patience = new Patience(context, accusations, false);
-    private final Peers peers = new Peers(context, patience, accusations);
+    private final LeaderTimeout leaderTimeout = new LeaderTimeout(context, accusations, false);
+    private final Peers peers = new Peers(context, leaderTimeout, accusations);
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
         hearAll();
         assertThat(standingAfter(0)).isEqualTo(Standing.CURRENT);
-        long silence = patience.silenceMicros();
+        long silence = leaderTimeout.silenceMicros();
         assertThat(standingAfter(silence + 1)).isEqualTo(Standing.CUT_OFF);
 
-        patience.onDisksStalled(silence);
-        patience.update();
+        leaderTimeout.onDisksStalled(silence);
+        leaderTimeout.update();
         assertThat(peers.others())
                 .as("the silence is now one that it would allow")
                 .allMatch(peer -> peers.isAlive(peer.member));

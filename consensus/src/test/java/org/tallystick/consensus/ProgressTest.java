@@ -33,7 +33,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Whatever makes a replica withhold its vote must let go again, and what it holds meanwhile must stay bounded (P8, P9). */
 class ProgressTest {
@@ -247,7 +247,7 @@ class ProgressTest {
 
     private static long firstViewLedBy(int member, int partition) {
         return LongStream.range(0, MEMBERS)
-                .filter(view -> Succession.leader(partition, view, MEMBERS) == member)
+                .filter(view -> LeaderSchedule.leader(partition, view, MEMBERS) == member)
                 .findFirst()
                 .orElseThrow();
     }
@@ -467,10 +467,11 @@ class ProgressTest {
     private NewViews newView(QuorumProof base) {
         int partition = base.leaf().partition();
         ChainHead start = ChainHead.genesis(group.roster.exchange(), partition);
-        var report = new Statement.Report(MEMBERS, new Leaf(partition, 0, 0, start.hash()), List.of());
-        List<Signed<Statement.Report>> reports = IntStream.rangeClosed(1, 5)
-                .mapToObj(voter -> Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(report)))
-                .map(envelope -> new Signed<>(report, envelope.endorsementOf(0)))
+        var viewChange = new Statement.ViewChange(MEMBERS, new Leaf(partition, 0, 0, start.hash()), List.of());
+        List<Signed<Statement.ViewChange>> reports = IntStream.rangeClosed(1, 5)
+                .mapToObj(
+                        voter -> Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(viewChange)))
+                .map(envelope -> new Signed<>(viewChange, envelope.endorsementOf(0)))
                 .toList();
         return new NewViews(List.of(new NewView(MEMBERS, base.leaf(), base, reports)));
     }

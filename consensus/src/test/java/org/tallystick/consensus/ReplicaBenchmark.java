@@ -10,11 +10,11 @@ import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
-import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.inspect.Authentic;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
@@ -118,18 +118,18 @@ final class ReplicaBenchmark {
 
         private final Replica replica;
 
-        private final Notary notary;
+        private final EnvelopeSigner envelopeSigner;
         private final List<Runnable> inputs = new ArrayList<>();
         private final ArrayDeque<Runnable> outputs = new ArrayDeque<>();
 
         Node(int member) {
             super(new Seat(group.roster, 0, member), group.inspectorOf(member));
-            notary = new Notary(seat, group.signingKeyOf(member), _ -> {});
+            envelopeSigner = new EnvelopeSigner(seat, group.signingKeyOf(member), _ -> {});
             replica = new Replica(seat, Tuning.DEFAULT, member + 1, RecoveredState.EMPTY, this);
         }
 
         void submit(Submission submission) {
-            Authentic slice = (Authentic) inspector.inspect(submission, false);
+            AuthenticSlice slice = (AuthenticSlice) inspector.inspect(submission, false);
             inputs.add(() -> replica.onSubmission(slice));
         }
 
@@ -149,15 +149,15 @@ final class ReplicaBenchmark {
         public void send(int to, PeerMessage message) {
             outputs.add(() -> {
                 Node peer = nodes.get(to);
-                Inspected inspected = peer.receive(this, message);
-                peer.inputs.add(() -> peer.replica.onPeerMessage(inspected));
+                InspectedMessage inspectedMessage = peer.receive(this, message);
+                peer.inputs.add(() -> peer.replica.onPeerMessage(inspectedMessage));
             });
         }
 
         @Override
         public void flush(Flush flush) {
             outputs.add(() -> {
-                List<Envelope> envelopes = notary.seal(flush);
+                List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
                 envelopes.forEach(this::broadcast);
                 inputs.add(() -> replica.onFlushed(envelopes));
             });

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 class SuccessionTest {
     @Test
@@ -16,7 +16,7 @@ class SuccessionTest {
             for (int partition = 0; partition < 2000; partition++) {
                 var leaders = new HashSet<Integer>();
                 for (long view = 3; view < 3 + size; view++) {
-                    leaders.add(Succession.leader(partition, view, size));
+                    leaders.add(LeaderSchedule.leader(partition, view, size));
                 }
                 assertThat(leaders).hasSize(size).allMatch(leader -> leader >= 0 && leader < size);
             }
@@ -27,8 +27,8 @@ class SuccessionTest {
     void aFailedMembersPartitionsSpreadEvenlyOverTheRest() {
         int[] inherited = new int[7];
         IntStream.range(0, 6000)
-                .filter(partition -> Succession.leader(partition, 0, 7) == 4)
-                .forEach(partition -> inherited[Succession.leader(partition, 1, 7)]++);
+                .filter(partition -> LeaderSchedule.leader(partition, 0, 7) == 4)
+                .forEach(partition -> inherited[LeaderSchedule.leader(partition, 1, 7)]++);
         assertThat(inherited[4]).isZero();
         assertThat(Arrays.stream(inherited).filter(count -> count >= 140 && count <= 145))
                 .hasSize(6);

@@ -3,11 +3,11 @@ package org.tallystick.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 
@@ -16,7 +16,7 @@ abstract class TestHost implements Effects {
     long absent;
     final Seat seat;
     final Inspector inspector;
-    final List<Case> cases = new ArrayList<>();
+    final List<ProvenOffence> cases = new ArrayList<>();
 
     TestHost(Seat seat, Inspector inspector) {
         this.seat = seat;
@@ -24,7 +24,7 @@ abstract class TestHost implements Effects {
     }
 
     /** Takes an honest peer's message through its byte form and the inspector. */
-    Inspected receive(TestHost from, PeerMessage message) {
+    InspectedMessage receive(TestHost from, PeerMessage message) {
         try {
             return inspector.inspect(from.seat.member(), ByteReader.decode(message.encode(), PeerMessage::read));
         } catch (InvalidProofException e) {
@@ -58,7 +58,7 @@ abstract class TestHost implements Effects {
     public void standingChanged(Standing standing) {}
 
     @Override
-    public void evidenceFound(Case found) {
+    public void evidenceFound(ProvenOffence found) {
         cases.add(found);
     }
 

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.consensus.inspect.Verdict;
+import org.tallystick.consensus.inspect.SliceVerdict;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.governance.SetPublisherBudget;
@@ -30,8 +30,8 @@ class UntaggedSlicesTest {
         Submission untagged = withoutTags(tagged);
 
         assertThat(IntStream.range(0, 2_000).mapToObj(_ -> group.inspectorOf(0).inspect(untagged, false)))
-                .contains(Verdict.Declined.UNCHECKED)
-                .doesNotContain(Verdict.Declined.NOT_AUTHENTIC);
+                .contains(SliceVerdict.Declined.UNCHECKED)
+                .doesNotContain(SliceVerdict.Declined.NOT_AUTHENTIC);
 
         assertThat(home.inspect(tagged).isSigned()).isFalse();
         assertThat(home.inspect(withoutTags(sliceOf(2))).isSigned()).isTrue();
@@ -71,7 +71,7 @@ class UntaggedSlicesTest {
         group.runUntil(() -> slicesLoggedAt(home) == FLOOD_SLICES + 1);
         group.runFor(3_000_000);
 
-        assertThat(mostUnderWay[0]).isBetween(1, 1 + (isShownToAll ? 3 : 1) * RelayGates.OPEN_SLICES);
+        assertThat(mostUnderWay[0]).isBetween(1, 1 + (isShownToAll ? 3 : 1) * RelayWindows.OPEN_SLICES);
         assertThat(slicesAt(home)
                         .takeWhile(slice -> slice.header().publisher().app().member() == LIAR))
                 .as("logged before the honest slice")

@@ -22,7 +22,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */
 class ViewChangeLimitsTest {
@@ -44,7 +44,7 @@ class ViewChangeLimitsTest {
 
     private static List<Integer> ledBy(int member) {
         return IntStream.rangeClosed(1, MANY)
-                .filter(partition -> Succession.leader(partition, 0, MEMBERS) == member)
+                .filter(partition -> LeaderSchedule.leader(partition, 0, MEMBERS) == member)
                 .boxed()
                 .toList();
     }
@@ -73,7 +73,7 @@ class ViewChangeLimitsTest {
         return asks.stream()
                 .distinct()
                 .collect(Collectors.groupingBy(
-                        ask -> Succession.leader(ask.partition(), ask.view(), MEMBERS), Collectors.counting()));
+                        ask -> LeaderSchedule.leader(ask.partition(), ask.view(), MEMBERS), Collectors.counting()));
     }
 
     private void stopTheLeader() {
@@ -143,7 +143,7 @@ class ViewChangeLimitsTest {
 
         assertThat(ledBy(LEADER))
                 .allMatch(partition ->
-                        home.height(partition) == (Succession.leader(partition, 1, MEMBERS) == idler ? 0 : 1));
+                        home.height(partition) == (LeaderSchedule.leader(partition, 1, MEMBERS) == idler ? 0 : 1));
         group.runUntil(() -> ledBy(LEADER).stream().allMatch(partition -> home.height(partition) == 1));
     }
 
@@ -269,7 +269,7 @@ class ViewChangeLimitsTest {
 
         for (int i = 0; !isLogged.getAsBoolean() && group.now < 400 * SECOND; i++) {
             long view = view();
-            int present = Succession.leader(PARTITION, view, MEMBERS);
+            int present = LeaderSchedule.leader(PARTITION, view, MEMBERS);
             if (liars.contains(present)) {
                 group.hosts.get(present).submit(group.firstSlices(present, PARTITION, IntStream.of(i), new byte[1]));
             }
@@ -285,7 +285,7 @@ class ViewChangeLimitsTest {
     void changesThatLiarsKeepCausingDoNotKeepAComplaintFromItsTurn() {
         group.createPartitions(MANY);
         int stalled = PARTITION + MEMBERS;
-        List<Integer> others = ledBy(Succession.leader(stalled, 1, MEMBERS)).subList(0, 900);
+        List<Integer> others = ledBy(LeaderSchedule.leader(stalled, 1, MEMBERS)).subList(0, 900);
         MemoryGroup.Host pretender = group.hosts.get(6);
         var boot = new AtomicLong();
         pretender.reaches = (to, message) -> {
@@ -396,7 +396,7 @@ class ViewChangeLimitsTest {
     void fLyingLeadersInARowGetNoMoreTimeThanTheFirst() {
         group.createPartitions(MEMBERS);
         for (int view = 0; view < 2; view++) {
-            group.hosts.get(Succession.leader(PARTITION, view, MEMBERS)).sends =
+            group.hosts.get(LeaderSchedule.leader(PARTITION, view, MEMBERS)).sends =
                     message -> !(message instanceof Proposal);
         }
         publishTo(List.of(PARTITION));
@@ -419,7 +419,7 @@ class ViewChangeLimitsTest {
         loseEverywhere(_ -> false);
         assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(25 * SECOND);
 
-        group.hosts.get(Succession.leader(PARTITION, view(), MEMBERS)).sends =
+        group.hosts.get(LeaderSchedule.leader(PARTITION, view(), MEMBERS)).sends =
                 message -> !(message instanceof Proposal);
         group.submit(HOME, 0, 1, List.of(PARTITION), new byte[1]);
         assertThat(group.runUntil(() -> home.height(PARTITION) == 2)).isLessThan(3 * SECOND);

@@ -32,7 +32,7 @@ class ViewChangeQueueTest {
                 .skip(1)
                 .filter(partition -> partition.leaderOf(0) == 0)
                 .toList();
-        queue = new ViewChangeQueue(context, new Patience(context, new Accusations(context), false));
+        queue = new ViewChangeQueue(context, new LeaderTimeout(context, new Accusations(context), false));
     }
 
     private void complainOf(List<Partition> partitions) {
@@ -44,7 +44,7 @@ class ViewChangeQueueTest {
         var asked = new ArrayList<Partition>();
         queue.onTick();
         queue.serveIfDue((partition, view, blames) -> {
-            partition.ballots().ownAsk = new Ballots.Ask(view, blames, context.now);
+            partition.viewVotes().ownAsk = new ViewVotes.Ask(view, blames, context.now);
             asked.add(partition);
         });
         return asked;
@@ -94,7 +94,7 @@ class ViewChangeQueueTest {
     void aComplaintThatACertificateHasAnsweredIsNotMade() {
         complainOf(busy);
 
-        busy.forEach(partition -> partition.timers.onCertificate(context.now + 1));
+        busy.forEach(partition -> partition.partitionTimes.onCertificate(context.now + 1));
 
         assertThat(askedAfter(1)).isEmpty();
     }
@@ -115,6 +115,6 @@ class ViewChangeQueueTest {
 
         askedAfter(0);
 
-        assertThat(partition.ballots().ownAsk).isEqualTo(new Ballots.Ask(1, true, context.now));
+        assertThat(partition.viewVotes().ownAsk).isEqualTo(new ViewVotes.Ask(1, true, context.now));
     }
 }

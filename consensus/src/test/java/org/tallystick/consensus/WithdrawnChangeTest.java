@@ -72,7 +72,7 @@ class WithdrawnChangeTest {
     void aLyingLeaderCannotEnactAProposalThatOthersHaveClosed() {
         long before = witness.height(LOG);
         IntStream.of(1, 5, 6).forEach(member -> group.govern(group.vote(motion, member, false)));
-        group.runFor(Rights.GRACE_MICROS + SECOND);
+        group.runFor(PublishRights.GRACE_MICROS + SECOND);
 
         Submission slice = enactment().getFirst();
         Batch head = Objects.requireNonNull(witness.log.get(LOG)).getLast().last();

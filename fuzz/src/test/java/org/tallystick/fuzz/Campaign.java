@@ -15,24 +15,24 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
 /** One Jazzer process. Its folder keeps the corpus from run to run, the log, and any input that failed. */
-record Campaign(List<Target> targets, Path folder) {
+record Campaign(List<FuzzTarget> targets, Path folder) {
     /** @param summary libFuzzer's last count of runs and coverage, or else the end of the log */
     record Outcome(boolean isClean, String summary) {}
 
     /** Arguments: a folder, seconds for each target, how many at once, and the targets (all, if none is named). */
     public static void main(String[] args) throws Exception {
-        List<Target> targets = args.length == 3
-                ? List.of(Target.values())
-                : Arrays.stream(args).skip(3).map(Target::labelled).toList();
+        List<FuzzTarget> targets = args.length == 3
+                ? List.of(FuzzTarget.values())
+                : Arrays.stream(args).skip(3).map(FuzzTarget::labelled).toList();
         List<Callable<Boolean>> runs = targets.stream()
-                .<Callable<Boolean>>map(target -> () -> {
-                    Path folder = Path.of(args[0], target.label());
+                .<Callable<Boolean>>map(fuzzTarget -> () -> {
+                    Path folder = Path.of(args[0], fuzzTarget.label());
                     int seconds = Integer.parseInt(args[1]);
                     Outcome outcome = System.getenv("FUZZ_BLIND") != null
-                                    && target.label().startsWith("lying")
-                            ? BlindRun.run(target, folder, seconds)
-                            : new Campaign(List.of(target), folder).run(seconds, List.of());
-                    System.out.printf("%-16s %s%n", target.label(), outcome.summary());
+                                    && fuzzTarget.label().startsWith("lying")
+                            ? UnguidedRun.run(fuzzTarget, folder, seconds)
+                            : new Campaign(List.of(fuzzTarget), folder).run(seconds, List.of());
+                    System.out.printf("%-16s %s%n", fuzzTarget.label(), outcome.summary());
                     return outcome.isClean();
                 })
                 .toList();
@@ -70,7 +70,7 @@ record Campaign(List<Target> targets, Path folder) {
                 System.getProperty("java.class.path"),
                 "com.code_intelligence.jazzer.Jazzer",
                 "--target_class=" + JazzerEntry.class.getName(),
-                "--target_args=" + targets.stream().map(Target::label).collect(Collectors.joining(" ")),
+                "--target_args=" + targets.stream().map(FuzzTarget::label).collect(Collectors.joining(" ")),
                 "--instrumentation_includes=org.tallystick.**",
                 "--instrumentation_excludes=org.tallystick.simulator.**:org.tallystick.fuzz.**",
                 "--custom_hook_includes=org.tallystick.**",

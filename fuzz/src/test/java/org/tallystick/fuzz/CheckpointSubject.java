@@ -30,7 +30,7 @@ final class CheckpointSubject implements Subject {
     @Override
     public List<byte[]> seeds() {
         var seeds = new TreeMap<Integer, byte[]>();
-        Parts.walk(List.of(truth.answers, truth.peerMessages), part -> {
+        MessageParts.walk(List.of(truth.answers, truth.peerMessages), part -> {
             int kind = List.of(CertifiedCheckpoint.class, SequenceProof.class, LogStart.class)
                     .indexOf(part.getClass());
             if (kind >= 0) {
@@ -77,7 +77,7 @@ final class CheckpointSubject implements Subject {
     private Set<SequenceEntry> trueSequences(CertifiedCheckpoint proof) {
         BatchHeader header = proof.batch().header();
         Subject.require(truth.isInLog(header), "a checkpoint that was never certified passed");
-        List<Batch> log = truth.chronicle.log(header.partition());
+        List<Batch> log = truth.messageRecord.log(header.partition());
         Subject.require(
                 proof.checkpoint().equals(log.get((int) header.height() - 1).checkpoint()),
                 "an altered checkpoint passed");

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
@@ -43,7 +43,7 @@ final class ClientMessageSubject implements Subject {
         var answers = new ArrayList<>(truth.answers);
         answers.add(
                 new ToClient.HeadProof(1, 1, CertifiedHeader.of(truth.ranges().getLast(), 0)));
-        answers.add(new ToClient.Crowded(List.of(
+        answers.add(new ToClient.Overloaded(List.of(
                 WaitReport.sign(roster, 0, 1, Recording.FOUNDERS.nodeKeys(1).signing(), 1, 900))));
         var seeds = new ArrayList<byte[]>();
         Recording.samples(truth.requests).forEach(bytes -> seeds.add(Subject.choosing(REQUEST, bytes)));
@@ -69,9 +69,9 @@ final class ClientMessageSubject implements Subject {
     private void inspect(ToNode request) {
         if (request instanceof ToNode.Publish publish) {
             publish.submissions().stream()
-                    .filter(submission -> inspector.inspect(submission, false) instanceof Authentic)
+                    .filter(submission -> inspector.inspect(submission, false) instanceof AuthenticSlice)
                     .forEach(submission -> Subject.require(
-                            truth.chronicle.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
+                            truth.messageRecord.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
         }
     }
 
@@ -120,6 +120,6 @@ final class ClientMessageSubject implements Subject {
 
     private Batch trueBatch(BatchHeader header) {
         Subject.require(truth.isInLog(header), "a batch that was never certified passed");
-        return truth.chronicle.log(header.partition()).get((int) header.height() - 1);
+        return truth.messageRecord.log(header.partition()).get((int) header.height() - 1);
     }
 }

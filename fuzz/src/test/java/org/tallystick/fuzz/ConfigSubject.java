@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.KeyFile;
@@ -28,7 +28,7 @@ final class ConfigSubject implements Subject {
 
     ConfigSubject() throws IOException {
         Roster roster = Recording.FOUNDERS.roster();
-        Founders.App app = Recording.FOUNDERS.app(0, "desk");
+        SimulatedMembers.App app = Recording.FOUNDERS.app(0, "desk");
         var signatures = new ArrayList<RosterSignature>();
         for (int member : Recording.FOUNDERS.members()) {
             var own = new MemberFile(

@@ -18,13 +18,13 @@ class FuzzTest {
 
     @ParameterizedTest
     @EnumSource
-    void everySeedAndEveryPastFindPasses(Target target) throws Exception {
-        Subject subject = target.subject();
+    void everySeedAndEveryPastFindPasses(FuzzTarget fuzzTarget) throws Exception {
+        Subject subject = fuzzTarget.subject();
         assertThat(subject.seeds()).isNotEmpty();
         for (byte[] seed : subject.seeds()) {
             subject.run(seed);
         }
-        Path folder = FINDS.resolve(target.label());
+        Path folder = FINDS.resolve(fuzzTarget.label());
         try (Stream<Path> finds = Files.exists(folder) ? Files.list(folder) : Stream.empty()) {
             for (Path find : finds.sorted().toList()) {
                 subject.run(Files.readAllBytes(find));
@@ -34,8 +34,8 @@ class FuzzTest {
 
     @Test
     void aShortCampaignOnTheDecodersFindsNothing() throws Exception {
-        List<Target> decoders = Arrays.stream(Target.values())
-                .filter(target -> !target.label().startsWith("lying"))
+        List<FuzzTarget> decoders = Arrays.stream(FuzzTarget.values())
+                .filter(fuzzTarget -> !fuzzTarget.label().startsWith("lying"))
                 .toList();
 
         Campaign.Outcome outcome = new Campaign(decoders, Path.of("target/campaign")).run(10, List.of("-seed=1"));

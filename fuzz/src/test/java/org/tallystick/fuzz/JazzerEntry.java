@@ -11,7 +11,7 @@ public final class JazzerEntry {
 
     public static void fuzzerInitialize(String[] labels) throws Exception {
         for (String label : labels) {
-            SUBJECTS.add(Target.labelled(label).subject());
+            SUBJECTS.add(FuzzTarget.labelled(label).subject());
         }
     }
 

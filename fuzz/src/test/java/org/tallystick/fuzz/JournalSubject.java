@@ -15,10 +15,10 @@ import org.tallystick.storage.Store;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.RecordCodec;
 import org.tallystick.storage.journal.Segments;
-import org.tallystick.storage.journal.Stamp;
 
 /**
  * Recovery from a journal with any damage, and from a frame that holds any bytes under a right checksum. After damage,
@@ -82,7 +82,8 @@ final class JournalSubject implements Subject {
             store = folder.open();
         } catch (StorageException e) {
             Subject.require(
-                    String.valueOf(e.getMessage()).startsWith(Stamp.FILE), "only a lost stamp may stop a start: " + e);
+                    String.valueOf(e.getMessage()).startsWith(FolderStamp.FILE),
+                    "only a lost stamp may stop a start: " + e);
             return;
         }
         RecoveredState state = store.recovered();
@@ -119,7 +120,7 @@ final class JournalSubject implements Subject {
 
     private static void recoverFromFrame(byte[] body) throws IOException {
         var folder = new MemoryFolder();
-        long salt = Stamp.claim(folder, MemoryFolder.SEAT, new Random(1)).salt();
+        long salt = FolderStamp.claim(folder, MemoryFolder.SEAT, new Random(1)).salt();
         int frameBytes = Math.ceilDiv(FrameHeader.BYTES + body.length, Disk.SECTOR_BYTES) * Disk.SECTOR_BYTES;
         var frame = new ByteWriter()
                 .i64(salt)

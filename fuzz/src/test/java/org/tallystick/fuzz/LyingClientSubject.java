@@ -8,40 +8,41 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.simulator.machine.ClientConnection;
-import org.tallystick.simulator.machine.Conduct;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.Behaviour;
+import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** An app sends honest members edited copies of others' requests. They must keep every promise, and finish. */
 final class LyingClientSubject implements Subject, Receiver {
-    private static final Founders.App ROGUE = Recording.FOUNDERS.app(0, "rogue");
+    private static final SimulatedMembers.App ROGUE = Recording.FOUNDERS.app(0, "rogue");
     private static final long GAP_MICROS = 20 * World.MILLISECOND;
 
     @Override
     public List<byte[]> seeds() {
-        return Tampering.seeds();
+        return MessageEdits.seeds();
     }
 
     @Override
     public void run(byte[] input) {
-        var tampering = new Tampering<>(input, ToNode::read);
+        var messageEdits = new MessageEdits<>(input, ToNode::read);
         var requests = new ArrayDeque<ToNode>();
-        script().forEach(request -> requests.addAll(tampering.apply(request)));
-        var story = new Story(Conduct.HONEST);
-        Stage stage = story.exchange.stage();
-        var connections = new ArrayList<ClientConnection>();
-        stage.world().repeat(GAP_MICROS, () -> !requests.isEmpty(), () -> {
-            if (story.publications.isEmpty()) {
+        script().forEach(request -> requests.addAll(messageEdits.apply(request)));
+        var fuzzScenario = new FuzzScenario(Behaviour.HONEST);
+        SimulatedGroup simulatedGroup = fuzzScenario.exchange.stage();
+        var connections = new ArrayList<SimulatedConnection>();
+        simulatedGroup.world().repeat(GAP_MICROS, () -> !requests.isEmpty(), () -> {
+            if (fuzzScenario.publications.isEmpty()) {
                 return;
             }
             if (connections.isEmpty() || connections.getLast().isClosed()) {
-                connections.add(new ClientConnection(stage, ROGUE.credential().app(), 0, this));
+                connections.add(new SimulatedConnection(
+                        simulatedGroup, ROGUE.credential().app(), 0, this));
             }
             connections.getLast().send(requests.remove());
         });
-        story.play(input);
+        fuzzScenario.play(input);
     }
 
     /** Every kind of request, four times over. */

@@ -3,22 +3,22 @@ package org.tallystick.fuzz;
 import java.util.List;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.simulator.machine.Conduct;
+import org.tallystick.simulator.machine.Behaviour;
 
 /** A member edits what it tells its peers, and signs the result. Real replicas must keep every promise, and finish. */
 final class LyingPeerSubject implements Subject {
     @Override
     public List<byte[]> seeds() {
-        return Tampering.seeds();
+        return MessageEdits.seeds();
     }
 
     @Override
     public void run(byte[] input) {
-        var tampering = new Tampering<>(input, PeerMessage::read);
-        new Story(new Conduct() {
+        var messageEdits = new MessageEdits<>(input, PeerMessage::read);
+        new FuzzScenario(new Behaviour() {
                     @Override
                     public List<PeerMessage> say(int peer, PeerMessage message) {
-                        return tampering.apply(message).stream()
+                        return messageEdits.apply(message).stream()
                                 .map(said -> said.equals(message) ? said : signed(said))
                                 .toList();
                     }
@@ -27,6 +27,6 @@ final class LyingPeerSubject implements Subject {
     }
 
     private static PeerMessage signed(PeerMessage message) {
-        return message instanceof Envelope envelope ? Story.signedBySuspect(envelope.statements()) : message;
+        return message instanceof Envelope envelope ? FuzzScenario.signedBySuspect(envelope.statements()) : message;
     }
 }

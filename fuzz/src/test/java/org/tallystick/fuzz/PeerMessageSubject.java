@@ -3,15 +3,15 @@ package org.tallystick.fuzz;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.consensus.message.Waiting;
+import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -32,7 +32,7 @@ final class PeerMessageSubject implements Subject {
         CertifiedRange range = Recording.HONEST.ranges().getLast();
         messages.add(new HistoryReply(1, List.of(range)));
         messages.add(new LockChain(range.certificate(), range.batches()));
-        messages.add(new Waiting(WaitReport.sign(
+        messages.add(new WaitNotice(WaitReport.sign(
                 Recording.FOUNDERS.roster(),
                 0,
                 1,
@@ -42,7 +42,7 @@ final class PeerMessageSubject implements Subject {
         for (PeerMessage message : Recording.HONEST.peerMessages) {
             if (message instanceof Relay relay) {
                 var first = relay.submissions().getFirst();
-                messages.add(Doubt.of(first.slice(), first.admission()));
+                messages.add(BadSignature.of(first.slice(), first.admission()));
             }
         }
         return Recording.samples(messages);
@@ -51,7 +51,7 @@ final class PeerMessageSubject implements Subject {
     @Override
     public void run(byte[] input) {
         Decoding.strictly(input, PeerMessage::read).ifPresent(message -> {
-            for (int sender = 1; sender < Story.MEMBERS; sender++) {
+            for (int sender = 1; sender < FuzzScenario.MEMBERS; sender++) {
                 try {
                     requireTruth(inspector.inspect(sender, message));
                 } catch (InvalidProofException rejected) {
@@ -61,7 +61,7 @@ final class PeerMessageSubject implements Subject {
         });
     }
 
-    private static void requireTruth(Inspected passed) {
+    private static void requireTruth(InspectedMessage passed) {
         passed.slices().forEach(slice -> requireSent(slice.submission().slice()));
         if (passed.message() instanceof Proposal proposal) {
             passed.admitted().stream()
@@ -78,6 +78,6 @@ final class PeerMessageSubject implements Subject {
     }
 
     private static void requireSent(Slice slice) {
-        Subject.require(Recording.HONEST.chronicle.admissionOf(slice).isPresent(), "a forged slice passed");
+        Subject.require(Recording.HONEST.messageRecord.admissionOf(slice).isPresent(), "a forged slice passed");
     }
 }

@@ -15,12 +15,13 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.AddGroup;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Propose;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
@@ -28,7 +29,6 @@ import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetRetention;
-import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 
@@ -55,13 +55,13 @@ final class RecordSubject implements Subject {
                 "a reason",
                 List.of(
                         new DeleteTopic("old"),
-                        new SetAccess("releases", Right.READ, Audience.of("customs", "port/cranes")),
+                        new SetAccess("releases", Right.READ, AppSet.of("customs", "port/cranes")),
                         new SetRetention("releases", Retention.DEFAULT),
                         new SetLimit(Limit.MEMBER_RATE, "port", 4096),
                         new SetAppRate("port", "cranes", 4096),
-                        new SetCreators("port", Audience.NOBODY),
+                        new SetCreators("port", AppSet.NOBODY),
                         new Revoke("port", "cranes", null)));
-        var proposal = new Propose(motion, new Signature(new byte[Signature.BYTES]));
+        var proposal = new OpenMotion(motion, new Signature(new byte[Signature.BYTES]));
         seeds.add(Subject.choosing(COMMAND, proposal.encode()));
         seeds.add(Subject.choosing(COMMAND, proposal.approval().encode()));
         var head = new ChainHead(1, 2, 3, 4, 1, new Digest(1, 2, 3, 4));
@@ -87,8 +87,8 @@ final class RecordSubject implements Subject {
     private static Encodable command(ByteReader in) {
         return switch (in.peekU16(0) >> 8) {
             case 2 -> AddGroup.read(in);
-            case 3 -> Propose.read(in);
-            case 4 -> Vote.read(in);
+            case 3 -> OpenMotion.read(in);
+            case 4 -> MotionVote.read(in);
             default -> CreateTopic.read(in);
         };
     }

@@ -13,35 +13,35 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.Publication;
-import org.tallystick.simulator.machine.Conduct;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.Behaviour;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.SimulatedMembers;
 
-/** What passed through one member in an honest {@link Story}: the source of seeds, and the truth to judge lies by. */
-final class Recording implements Conduct {
-    static final Founders FOUNDERS = Founders.of(Story.MEMBERS);
-    static final Recording HONEST = new Recording(Story::play);
-    static final Recording TRIMMED = new Recording(Story::playWithTrimming);
+/** What passed through one member in an honest {@link FuzzScenario}: the source of seeds, and the truth to judge lies by. */
+final class Recording implements Behaviour {
+    static final SimulatedMembers FOUNDERS = SimulatedMembers.of(FuzzScenario.MEMBERS);
+    static final Recording HONEST = new Recording(FuzzScenario::play);
+    static final Recording TRIMMED = new Recording(FuzzScenario::playWithTrimming);
     private static final int SAMPLES_OF_A_KIND = 4;
 
     final List<PeerMessage> peerMessages = new ArrayList<>();
     final List<ToNode> requests = new ArrayList<>();
     final List<ToClient> answers = new ArrayList<>();
     final List<Receipt> receipts;
-    final Chronicle chronicle;
+    final MessageRecord messageRecord;
 
     /** Changes whenever the product changes what happens in the story. */
     final long fingerprint;
 
-    private Recording(Consumer<Story> plot) {
-        var story = new Story(this);
-        plot.accept(story);
-        receipts = story.publications.stream()
+    private Recording(Consumer<FuzzScenario> plot) {
+        var fuzzScenario = new FuzzScenario(this);
+        plot.accept(fuzzScenario);
+        receipts = fuzzScenario.publications.stream()
                 .filter(Publication::isAcknowledged)
                 .map(Publication::receipt)
                 .toList();
-        chronicle = story.exchange.stage().chronicle();
-        fingerprint = story.exchange.stage().world().fingerprint();
+        messageRecord = fuzzScenario.exchange.stage().chronicle();
+        fingerprint = fuzzScenario.exchange.stage().world().fingerprint();
     }
 
     /** A few of each kind, spread over the story. */
@@ -60,13 +60,13 @@ final class Recording implements Conduct {
     }
 
     List<CertifiedRange> ranges() {
-        return chronicle.partitions().stream()
-                .flatMap(partition -> chronicle.ranges(partition).stream())
+        return messageRecord.partitions().stream()
+                .flatMap(partition -> messageRecord.ranges(partition).stream())
                 .toList();
     }
 
     boolean isInLog(BatchHeader header) {
-        return chronicle.isCertified(header.partition(), header.height(), header.hash());
+        return messageRecord.isCertified(header.partition(), header.height(), header.hash());
     }
 
     @Override

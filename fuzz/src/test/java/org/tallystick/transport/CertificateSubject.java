@@ -8,26 +8,32 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.fuzz.Subject;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Any certificate, and any identity claim inside one. Only the holder of a key may pass for its owner. */
 public final class CertificateSubject implements Subject {
     private static final int CLAIM = 0;
     private static final int CERTIFICATE = 1;
 
-    private final Founders founders = Founders.of(4);
-    private final Roster roster = founders.roster();
-    private final Founders.App app = founders.app(0, "desk");
-    private final List<Claim> claims = List.of(
-            Claim.sign(roster, new Peer.Node(0, 1), founders.nodeKeys(1).signing(), TlsKey.publicKey()),
-            Claim.sign(roster, new Peer.App(app.credential()), app.keys().signing(), TlsKey.publicKey()));
+    private final SimulatedMembers simulatedMembers = SimulatedMembers.of(4);
+    private final Roster roster = simulatedMembers.roster();
+    private final SimulatedMembers.App app = simulatedMembers.app(0, "desk");
+    private final List<IdentityClaim> claims = List.of(
+            IdentityClaim.sign(
+                    roster,
+                    new RemoteIdentity.Node(0, 1),
+                    simulatedMembers.nodeKeys(1).signing(),
+                    TlsKey.publicKey()),
+            IdentityClaim.sign(
+                    roster, new RemoteIdentity.App(app.credential()), app.keys().signing(), TlsKey.publicKey()));
 
     @Override
     public List<byte[]> seeds() throws CertificateException {
         var seeds = new ArrayList<byte[]>();
-        for (Claim claim : claims) {
-            seeds.add(Subject.choosing(CLAIM, claim.encode()));
-            seeds.add(Subject.choosing(CERTIFICATE, TlsKey.certify(claim).getEncoded()));
+        for (IdentityClaim identityClaim : claims) {
+            seeds.add(Subject.choosing(CLAIM, identityClaim.encode()));
+            seeds.add(
+                    Subject.choosing(CERTIFICATE, TlsKey.certify(identityClaim).getEncoded()));
         }
         return seeds;
     }
@@ -36,10 +42,13 @@ public final class CertificateSubject implements Subject {
     public void run(byte[] input) {
         byte[] bytes = Subject.restOf(input);
         try {
-            Peer peer = Subject.choiceOf(input, 2) == CLAIM
-                    ? Claim.verify(bytes, TlsKey.publicKey(), roster)
+            RemoteIdentity remoteIdentity = Subject.choiceOf(input, 2) == CLAIM
+                    ? IdentityClaim.verify(bytes, TlsKey.publicKey(), roster)
                     : TlsKey.verify(parse(bytes), roster);
-            Subject.require(claims.stream().anyMatch(claim -> claim.peer().equals(peer)), "a forged identity passed");
+            Subject.require(
+                    claims.stream()
+                            .anyMatch(identityClaim -> identityClaim.peer().equals(remoteIdentity)),
+                    "a forged identity passed");
         } catch (TransportException | CertificateException expected) {
             // The promised ways to fail.
         }

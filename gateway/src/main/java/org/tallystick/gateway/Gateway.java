@@ -13,17 +13,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.gateway.admin.Cluster;
+import org.tallystick.gateway.admin.ClusterMetadata;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.groups.Coordinator;
-import org.tallystick.gateway.produce.Produce;
-import org.tallystick.gateway.wire.App;
-import org.tallystick.gateway.wire.Entrance;
-import org.tallystick.gateway.wire.Failures;
-import org.tallystick.gateway.wire.Listener;
+import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.KafkaListener;
+import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.MemoryShare;
-import org.tallystick.gateway.wire.ServedElsewhere;
-import org.tallystick.gateway.wire.Session;
+import org.tallystick.gateway.wire.RequestHandler;
+import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.transport.config.ClientProfile;
 
@@ -39,12 +39,12 @@ public final class Gateway implements AutoCloseable {
     private static final long START_WAIT_SECONDS = 30;
 
     private final GatewayOptions options;
-    private final Listener listener;
+    private final KafkaListener kafkaListener;
     private final ClientRuntime runtime;
-    private final Cluster cluster;
+    private final ClusterMetadata clusterMetadata;
     private final String socket;
-    private final Map<AppId, AppSession.Shared> apps = new ConcurrentHashMap<>();
-    private final CompletableFuture<ServedElsewhere> stopped = new CompletableFuture<>();
+    private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
+    private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
 
     /** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
     public Gateway(GatewayOptions options) throws IOException {
@@ -53,25 +53,25 @@ public final class Gateway implements AutoCloseable {
 
     private Gateway(GatewayOptions options, boolean claimsFirst) throws IOException {
         this.options = options;
-        this.listener = new Listener(options.listen(), options.entrance(), THREADS, new Sessions());
+        this.kafkaListener = new KafkaListener(options.listen(), options.entrance(), THREADS, new Sessions());
         this.runtime = new ClientRuntime(THREADS);
-        this.cluster = new Cluster(options.advertisedHost(), listener.port());
-        this.socket = options.listen().getHostString() + ":" + listener.port() + " on " + hostName();
-        if (claimsFirst && options.entrance() instanceof Entrance.Open(ClientProfile only)) {
+        this.clusterMetadata = new ClusterMetadata(options.advertisedHost(), kafkaListener.port());
+        this.socket = options.listen().getHostString() + ":" + kafkaListener.port() + " on " + hostName();
+        if (claimsFirst && options.entrance() instanceof LoginPolicy.Open(ClientProfile only)) {
             Throwable refusal =
                     claim(only, START_WAIT_SECONDS).handle((_, error) -> error).join();
             if (refusal != null) {
                 close();
-                throw (ServedElsewhere) Failures.causeOf(refusal);
+                throw (ServedElsewhereException) KafkaErrors.causeOf(refusal);
             }
         }
-        listener.open();
+        kafkaListener.open();
     }
 
     /**
      * Like the constructor, but a gateway for a single app first finds out whether another serves it.
      *
-     * @throws ServedElsewhere if so
+     * @throws ServedElsewhereException if so
      */
     public static Gateway unlessServedElsewhere(GatewayOptions options) throws IOException {
         return new Gateway(options, true);
@@ -87,24 +87,24 @@ public final class Gateway implements AutoCloseable {
 
     /** What to give Kafka clients as {@code bootstrap.servers}. */
     public String address() {
-        return cluster.host() + ":" + cluster.port();
+        return clusterMetadata.host() + ":" + clusterMetadata.port();
     }
 
     /** Completes if it has stopped listening, because another gateway serves its only app. */
-    public CompletableFuture<ServedElsewhere> stopped() {
+    public CompletableFuture<ServedElsewhereException> stopped() {
         return stopped;
     }
 
-    private final class Sessions implements Session.Source {
+    private final class Sessions implements RequestHandler.Source {
         @Override
         public CompletableFuture<Void> admit(ClientProfile profile) {
             return claim(profile, LOGIN_WAIT_SECONDS);
         }
 
         @Override
-        public Session open(
+        public RequestHandler open(
                 ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
-            return new AppSession(sharedBy(profile), cluster, memory, thread, clientHost);
+            return new RequestRouter(sharedBy(profile), clusterMetadata, memory, thread, clientHost);
         }
     }
 
@@ -116,42 +116,42 @@ public final class Gateway implements AutoCloseable {
                 .copy()
                 .orTimeout(waitSeconds, TimeUnit.SECONDS)
                 .exceptionally(error -> {
-                    if (Failures.causeOf(error) instanceof ServedElsewhere refusal) {
+                    if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException refusal) {
                         throw refusal;
                     }
                     LOG.warn(
                             "Groups and idempotent producers of {} cannot be served yet: {}",
                             profile.credential().app().name(),
-                            Failures.asKafkas(error).getMessage());
+                            KafkaErrors.asKafkas(error).getMessage());
                     return null;
                 });
     }
 
-    private AppSession.Shared sharedBy(ClientProfile profile) {
+    private RequestRouter.Shared sharedBy(ClientProfile profile) {
         return apps.computeIfAbsent(profile.credential().app(), _ -> connect(profile));
     }
 
-    private AppSession.Shared connect(ClientProfile profile) {
+    private RequestRouter.Shared connect(ClientProfile profile) {
         AppId id = profile.credential().app();
         String member = profile.roster().memberName(id.member());
-        var app = new App(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
-        ScheduledExecutorService thread = listener.nextThread();
-        var claim = new ServingClaim(app, thread, socket);
-        var shared = new AppSession.Shared(
-                app,
+        var gatewayApp = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
+        ScheduledExecutorService thread = kafkaListener.nextThread();
+        var claim = new ServingClaim(gatewayApp, thread, socket);
+        var shared = new RequestRouter.Shared(
+                gatewayApp,
                 claim,
-                new Produce(app, claim, thread, options.producerIdle()),
-                new Coordinator(app, claim, thread));
+                new ProduceHandler(gatewayApp, claim, thread, options.producerIdle()),
+                new GroupCoordinator(gatewayApp, claim, thread));
         claim.lost().thenAccept(reason -> stopServing(id, shared, reason));
         return shared;
     }
 
     /** With several users the others go on, and the app's next login asks again. */
-    private void stopServing(AppId id, AppSession.Shared shared, ServedElsewhere reason) {
+    private void stopServing(AppId id, RequestRouter.Shared shared, ServedElsewhereException reason) {
         shared.coordinator().close();
         Thread.startVirtualThread(shared.app().client()::close);
-        if (options.entrance() instanceof Entrance.Open) {
-            listener.stopAccepting();
+        if (options.entrance() instanceof LoginPolicy.Open) {
+            kafkaListener.stopAccepting();
             stopped.complete(reason);
         } else {
             LOG.warn("{}", reason.getMessage());
@@ -162,7 +162,7 @@ public final class Gateway implements AutoCloseable {
     /** Messages that it has not acknowledged may still be logged, and their producers send them again. */
     @Override
     public void close() {
-        listener.close();
+        kafkaListener.close();
         runtime.close();
     }
 }

@@ -2,7 +2,7 @@ package org.tallystick.gateway;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import org.tallystick.gateway.wire.Entrance;
+import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.transport.config.ClientProfile;
 
 /**
@@ -12,7 +12,7 @@ import org.tallystick.transport.config.ClientProfile;
  * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
  */
 public record GatewayOptions(
-        InetSocketAddress listen, String advertisedHost, Entrance entrance, Duration producerIdle) {
+        InetSocketAddress listen, String advertisedHost, LoginPolicy entrance, Duration producerIdle) {
     /** Far above the two minutes for which Kafka's producers retry by default. */
     public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
 
@@ -34,7 +34,7 @@ public record GatewayOptions(
         return new GatewayOptions(
                 new InetSocketAddress("127.0.0.1", port),
                 "127.0.0.1",
-                new Entrance.Open(profile),
+                new LoginPolicy.Open(profile),
                 DEFAULT_PRODUCER_IDLE);
     }
 }

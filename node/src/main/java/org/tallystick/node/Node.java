@@ -13,48 +13,48 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.HistoryServer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.Waiting;
+import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.clients.ClientPort;
+import org.tallystick.node.clients.NodeServingHost;
 import org.tallystick.node.clients.OpenFiles;
-import org.tallystick.node.clients.ServingSupport;
 import org.tallystick.node.console.Console;
-import org.tallystick.node.console.Disclosure;
-import org.tallystick.node.console.Pulse;
-import org.tallystick.node.evidence.Locker;
+import org.tallystick.node.console.ConsoleAccess;
+import org.tallystick.node.console.TrafficHistory;
+import org.tallystick.node.evidence.EvidenceStore;
 import org.tallystick.node.http.HttpPort;
-import org.tallystick.node.http.Routes;
+import org.tallystick.node.http.HttpRoutes;
+import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Monitoring;
-import org.tallystick.node.monitor.Vitals;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.upkeep.DiskSpaceMonitor;
 import org.tallystick.node.upkeep.PublisherIdGauges;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.node.upkeep.ShareGauges;
-import org.tallystick.node.upkeep.SpaceWatch;
-import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.DiskThread;
 import org.tallystick.node.work.GracefulStop;
-import org.tallystick.node.work.PeerReads;
-import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.PeerReadPool;
+import org.tallystick.node.work.ReaderPool;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.serving.Departure;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.serving.Serving;
+import org.tallystick.serving.ShutdownSequence;
 import org.tallystick.storage.DataFolder;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.storage.Store;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.Listener;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.config.ConfigException;
 
@@ -80,9 +80,9 @@ public final class Node implements AutoCloseable {
 
     private volatile boolean isLeaving;
 
-    private final RosterKeeper keeper;
+    private final RosterStore keeper;
 
-    private Node(RosterKeeper keeper) {
+    private Node(RosterStore keeper) {
         this.keeper = keeper;
     }
 
@@ -93,10 +93,10 @@ public final class Node implements AutoCloseable {
      * @throws ConfigException if a port cannot be had
      * @throws StorageException if the data folder cannot be used
      */
-    public static Node start(NodeConfig config, Wiring wiring, Thread.UncaughtExceptionHandler onFailure) {
-        var node = new Node(new RosterKeeper(config, onFailure));
+    public static Node start(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
+        var node = new Node(new RosterStore(config, onFailure));
         try {
-            node.assemble(config, wiring, onFailure);
+            node.assemble(config, interceptors, onFailure);
             return node;
         } catch (RuntimeException e) {
             node.close();
@@ -123,10 +123,10 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void assemble(NodeConfig config, Wiring wiring, Thread.UncaughtExceptionHandler onFailure) {
+    private void assemble(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         Seat seat = config.seat();
         NodeConfig.Threads threads = config.threads();
-        var self = Identity.ofNode(
+        var self = LocalIdentity.ofNode(
                 keeper.latest(), seat.groupId(), seat.member(), config.keys().signing());
         var inspector = new Inspector(
                 seat,
@@ -145,8 +145,8 @@ public final class Node implements AutoCloseable {
                 DataFolder.open(
                         config.dataFolder(),
                         seat,
-                        wiring.storeSizes().with(Keeping.onDisk(config.diskMibPerSecond())),
-                        wiring::disk,
+                        interceptors.storeSizes().with(KeepPolicy.onDisk(config.diskMibPerSecond())),
+                        interceptors::disk,
                         LOG::info),
                 Store::close);
         RecoveredState recovered = store.recovered();
@@ -154,24 +154,31 @@ public final class Node implements AutoCloseable {
         var replicaThread = new ReplicaThread(statistics, onFailure);
         PeerLoops peerLoops = own(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         Transport clientLoops = own(new Transport("clients", threads.clients()), Transport::close);
-        var outbound = new OutboundPeers(seat, self, peerLoops, wiring::peerAddress, statistics);
-        PeerSender peers = wiring.toPeers(outbound);
-        var notary = new Notary(seat, config.keys().signing(), store);
-        DiskThread disk =
-                own(new DiskThread(notary, peers, replicaThread.newInbox(), statistics, onFailure), DiskThread::close);
-        Readers readers = own(new Readers(threads.readers(), config.catchUpMibPerSecond(), statistics), Readers::close);
-        var history = new HistoryServer(store, keeper.latest(), readers::onDamage);
-        PeerReads peerReads = own(new PeerReads(seat.size(), history, peers), PeerReads::close);
+        var outbound = new OutboundPeers(seat, self, peerLoops, interceptors::peerAddress, statistics);
+        PeerSender peers = interceptors.toPeers(outbound);
+        var envelopeSigner = new EnvelopeSigner(seat, config.keys().signing(), store);
+        DiskThread disk = own(
+                new DiskThread(envelopeSigner, peers, replicaThread.newInbox(), statistics, onFailure),
+                DiskThread::close);
+        ReaderPool readerPool =
+                own(new ReaderPool(threads.readers(), config.catchUpMibPerSecond(), statistics), ReaderPool::close);
+        var history = new HistoryServer(store, keeper.latest(), readerPool::onDamage);
+        PeerReadPool peerReadPool = own(new PeerReadPool(seat.size(), history, peers), PeerReadPool::close);
         ChildLinks children = own(new ChildLinks(history, statistics), ChildLinks::close);
         var parents = new ParentLinks(seat, self, inspector, peerLoops, replicaThread.newInbox(), statistics);
-        Chores watch = own(new Chores("watch", onFailure), Chores::close);
+        TaskScheduler watch = own(new TaskScheduler("watch", onFailure), TaskScheduler::close);
         new PublisherIdGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
-        new SpaceWatch(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
+        new DiskSpaceMonitor(store, config.dataFolder(), replicaThread.newInbox(), statistics).start(watch);
         new RebuildProgress(replicaThread.newInbox(), statistics).start(watch);
         new ShareGauges(seat.size(), replicaThread.newInbox(), statistics).start(watch);
         keeper.report(watch, replicaThread.newInbox(), statistics);
         var scrubber = new Scrubber(
-                seat, store, peers, config.scrub(), own(new Chores("scrub", onFailure), Chores::close), statistics);
+                seat,
+                store,
+                peers,
+                config.scrub(),
+                own(new TaskScheduler("scrub", onFailure), TaskScheduler::close),
+                statistics);
         var inbound = new InboundPeers(
                 seat,
                 inspector,
@@ -180,28 +187,36 @@ public final class Node implements AutoCloseable {
                 children,
                 replicaThread,
                 scrubber::onReply,
-                wiring::fromPeers,
+                interceptors::fromPeers,
                 statistics);
-        var support = new ServingSupport(replicaThread, readers, store::pressure, statistics, waitMillis -> {
-            var waiting = Waiting.sign(seat, config.keys().signing(), System.currentTimeMillis(), waitMillis);
-            peers.broadcast(waiting);
-            return waiting.report();
+        var support = new NodeServingHost(replicaThread, readerPool, store::pressure, statistics, waitMillis -> {
+            var waitNotice = WaitNotice.sign(seat, config.keys().signing(), System.currentTimeMillis(), waitMillis);
+            peers.broadcast(waitNotice);
+            return waitNotice.report();
         });
         var serving = new Serving(seat, recovered, inspector, store, support, ClientPort.shardThreads(clientLoops));
 
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, clientLoops, serving, wiring, statistics);
-        var locker = new Locker(config.dataFolder(), inspector::roster, watch, statistics);
-        var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReads, locker, serving);
+        var clients = new ClientPort(seat, maxClients, clientLoops, serving, interceptors, statistics);
+        var evidenceStore = new EvidenceStore(config.dataFolder(), inspector::roster, watch, statistics);
+        var effects = new NodeEffects(self, outbound, peers, parents, disk, peerReadPool, evidenceStore, serving);
         var replica = new Replica(seat, config.tuning(), new SecureRandom().nextLong(), recovered, effects);
-        locker.load(seat.groupId()).forEach(replica::onEvidence);
-        gracefulStop = new GracefulStop(new Departure(serving), replicaThread.newInbox());
-        var vitals = new Vitals(seat, replicaThread.newInbox(), disk::waitingMicros, () -> isLeaving, statistics);
-        vitals.start(watch);
-        var pulse = new Pulse(serving, vitals);
-        pulse.start(watch, statistics);
+        evidenceStore.load(seat.groupId()).forEach(replica::onEvidence);
+        gracefulStop = new GracefulStop(new ShutdownSequence(serving), replicaThread.newInbox());
+        var healthSampler =
+                new HealthSampler(seat, replicaThread.newInbox(), disk::waitingMicros, () -> isLeaving, statistics);
+        healthSampler.start(watch);
+        var trafficHistory = new TrafficHistory(serving, healthSampler);
+        trafficHistory.start(watch, statistics);
         var consoleSources = new Console.Sources(
-                keeper.latest(), store, locker::all, replicaThread.newInbox(), vitals, pulse, statistics, serving);
+                keeper.latest(),
+                store,
+                evidenceStore::all,
+                replicaThread.newInbox(),
+                healthSampler,
+                trafficHistory,
+                statistics,
+                serving);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, self));
         Transport handshakes = own(Transport.prompt("handshakes", threads.clients()), Transport::close);
@@ -210,7 +225,7 @@ public final class Node implements AutoCloseable {
         scrubber.start();
         own(replicaThread, ReplicaThread::close).start(replica, () -> {
             serving.finishTurn();
-            pulse.afterTurn();
+            trafficHistory.afterTurn();
             replica.setStoreFull(store.isFull());
         });
         LOG.info(
@@ -221,11 +236,11 @@ public final class Node implements AutoCloseable {
                 config.clientListen(),
                 clientLoops.describe());
         if (config.httpListen() != null) {
-            var routes = new Monitoring(seat, vitals, statistics, serving::counters).addTo(new Routes());
-            if (config.console() != Disclosure.OFF) {
-                new Console(seat, config.console(), consoleSources).addTo(routes);
+            var httpRoutes = new Monitoring(seat, healthSampler, statistics, serving::counters).addTo(new HttpRoutes());
+            if (config.console() != ConsoleAccess.OFF) {
+                new Console(seat, config.console(), consoleSources).addTo(httpRoutes);
             }
-            own(new HttpPort(config.httpListen(), routes), HttpPort::close).start();
+            own(new HttpPort(config.httpListen(), httpRoutes), HttpPort::close).start();
         }
     }
 

@@ -10,19 +10,19 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Tenure;
-import org.tallystick.node.console.Disclosure;
+import org.tallystick.node.console.ConsoleAccess;
 import org.tallystick.node.upkeep.Scrubber;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.transport.config.CharterFile;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.JsonFile;
+import org.tallystick.transport.config.JsonSection;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.RosterFile;
-import org.tallystick.transport.config.Section;
 
 /**
  * A node's one configuration file, read and checked. docs/node.md lists the settings.
@@ -41,13 +41,13 @@ public record NodeConfig(
         Address peerListen,
         Address clientListen,
         @Nullable Address httpListen,
-        Disclosure console,
+        ConsoleAccess console,
         int maxClients,
         int catchUpMibPerSecond,
         int diskMibPerSecond,
         Duration handOverLimit,
         Threads threads,
-        Scrubber.Pace scrub,
+        Scrubber.Rate scrub,
         Tuning tuning) {
     private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
 
@@ -65,7 +65,7 @@ public record NodeConfig(
             return new Threads(Math.clamp(cores / 4, 1, 8), Math.clamp(cores / 4, 1, 6), Math.clamp(cores / 4, 2, 4));
         }
 
-        private Threads overriddenBy(Section in) {
+        private Threads overriddenBy(JsonSection in) {
             return new Threads(
                     in.integer("clients", 1, MAX, clients),
                     in.integer("peers", 1, MAX, peers),
@@ -78,8 +78,8 @@ public record NodeConfig(
         return JsonFile.read(file, "node configuration", NodeConfig::parse);
     }
 
-    private static NodeConfig parse(Section in) {
-        Roster roster = RosterKeeper.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
+    private static NodeConfig parse(JsonSection in) {
+        Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(
@@ -118,30 +118,30 @@ public record NodeConfig(
                 parseConsole(in),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 in.integer("catchUpMibPerSecond", 1, 100_000, 32),
-                in.integer("diskMibPerSecond", 1, 100_000, Keeping.DEFAULT_DISK_MIB_PER_SECOND),
+                in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),
                 Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
-                in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Pace.DEFAULT,
+                in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Rate.DEFAULT,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }
 
-    private static Disclosure parseConsole(Section in) {
+    private static ConsoleAccess parseConsole(JsonSection in) {
         return switch (in.has("console") ? in.text("console") : "headers") {
-            case "off" -> Disclosure.OFF;
-            case "headers" -> Disclosure.HEADERS;
-            case "messages" -> Disclosure.MESSAGES;
+            case "off" -> ConsoleAccess.OFF;
+            case "headers" -> ConsoleAccess.HEADERS;
+            case "messages" -> ConsoleAccess.MESSAGES;
             default -> throw in.wrong("console", "must be \"off\", \"headers\" or \"messages\"");
         };
     }
 
-    private static @Nullable Address parseHttpListen(Section in) {
+    private static @Nullable Address parseHttpListen(JsonSection in) {
         if (!in.has("httpListen")) {
             return USUAL_HTTP_LISTEN;
         }
         return in.text("httpListen").equals("off") ? null : in.address("httpListen");
     }
 
-    private static void requireSeat(Section in, Roster roster) {
+    private static void requireSeat(JsonSection in, Roster roster) {
         String name = in.text("member");
         for (int epoch = 0; epoch < roster.epoch(); epoch++) {
             int seat = roster.lineage().membersIn(epoch).stream()
@@ -157,7 +157,7 @@ public record NodeConfig(
     }
 
     /** Those of "keys" and "nextKeys" that the roster lists now. */
-    private static PrivateKeys listedKeys(Section in, Seat seat) {
+    private static PrivateKeys listedKeys(JsonSection in, Seat seat) {
         List<String> settings = in.has("nextKeys") ? List.of("keys", "nextKeys") : List.of("keys");
         List<PrivateKeys> held = settings.stream()
                 // The old file is to be destroyed as soon as the next is in use.
@@ -170,12 +170,12 @@ public record NodeConfig(
                 return keys;
             }
         }
-        for (Tenure tenure : seat.roster().tenures(seat.groupId(), seat.member())) {
-            if (!tenure.isCurrent()
+        for (KeyPeriod keyPeriod : seat.roster().tenures(seat.groupId(), seat.member())) {
+            if (!keyPeriod.isCurrent()
                     && held.stream()
-                            .anyMatch(keys -> keys.signing().verifyingKey().equals(tenure.key()))) {
+                            .anyMatch(keys -> keys.signing().verifyingKey().equals(keyPeriod.key()))) {
                 throw new ConfigException(
-                        "The members retired this key of " + node + " in epoch " + (tenure.through() + 1)
+                        "The members retired this key of " + node + " in epoch " + (keyPeriod.through() + 1)
                                 + ", so this node cannot run with it. Its data is unchanged. If this machine is to go on, set \"nextKeys\""
                                 + " to the new key file and start it again. Destroy the old key file either way.");
             }
@@ -187,14 +187,14 @@ public record NodeConfig(
                         + " writes once the change is enacted");
     }
 
-    private static Scrubber.Pace parseScrub(Section in) {
-        Scrubber.Pace usual = Scrubber.Pace.DEFAULT;
-        return new Scrubber.Pace(
+    private static Scrubber.Rate parseScrub(JsonSection in) {
+        Scrubber.Rate usual = Scrubber.Rate.DEFAULT;
+        return new Scrubber.Rate(
                 in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()),
                 Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
     }
 
-    private static Tuning parseTuning(Section in) {
+    private static Tuning parseTuning(JsonSection in) {
         Tuning usual = Tuning.DEFAULT;
         var tuning = new Tuning(
                 duration(in, "paceMicros", usual.paceMicros()),
@@ -210,7 +210,7 @@ public record NodeConfig(
         return tuning;
     }
 
-    private static long duration(Section in, String name, long usual) {
+    private static long duration(JsonSection in, String name, long usual) {
         return in.has(name) ? in.integer(name, 1, Integer.MAX_VALUE) : usual;
     }
 }

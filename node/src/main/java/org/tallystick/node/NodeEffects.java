@@ -5,28 +5,28 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
-import org.tallystick.node.evidence.Locker;
+import org.tallystick.node.evidence.EvidenceStore;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerSender;
 import org.tallystick.node.work.DiskThread;
-import org.tallystick.node.work.PeerReads;
+import org.tallystick.node.work.PeerReadPool;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingEffects;
-import org.tallystick.transport.Identity;
+import org.tallystick.transport.LocalIdentity;
 
 /** Sends each of the replica's effects to the part that carries it out. */
 record NodeEffects(
-        Identity self,
+        LocalIdentity self,
         OutboundPeers links,
         PeerSender peers,
         ParentLinks parents,
         DiskThread disk,
-        PeerReads peerReads,
-        Locker locker,
+        PeerReadPool peerReads,
+        EvidenceStore locker,
         Serving serving)
         implements ServingEffects {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEffects.class);
@@ -84,7 +84,7 @@ record NodeEffects(
     }
 
     @Override
-    public void evidenceFound(Case found) {
+    public void evidenceFound(ProvenOffence found) {
         locker.keep(found);
     }
 

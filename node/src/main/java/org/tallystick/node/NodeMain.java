@@ -28,11 +28,11 @@ public final class NodeMain {
         if (args.length != 1) {
             halt(EXIT_MISCONFIGURED, "Give one argument: the node's configuration file.", null);
         }
-        run(Path.of(args[0]), _ -> Wiring.DIRECT);
+        run(Path.of(args[0]), _ -> Interceptors.DIRECT);
     }
 
     /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure or the loss of its seat ends it at once. */
-    public static void run(Path configFile, Function<NodeConfig, Wiring> wiring) {
+    public static void run(Path configFile, Function<NodeConfig, Interceptors> wiring) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
         // Alongside recovery, so that a restart is over sooner.
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);

@@ -36,7 +36,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LocalExchange;
-import org.tallystick.transport.Identity;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.TransportException.Reason;
 import org.tallystick.transport.config.KeyFile;
 
@@ -125,10 +125,10 @@ class BadInputTest {
 
     @Test
     void strangersAreToldWhyTheyAreRefused(@TempDir Path elsewhere) {
-        Identity unknownKey = Identity.ofNode(exchange.roster(), 0, LIAR, SigningKey.generate(new Random(1)));
-        Identity otherExchange =
+        LocalIdentity unknownKey = LocalIdentity.ofNode(exchange.roster(), 0, LIAR, SigningKey.generate(new Random(1)));
+        LocalIdentity otherExchange =
                 Founding.onLoopback(elsewhere, 4).issue(0, "stranger").identity();
-        Identity app = new TestApp(exchange.folder()).identity();
+        LocalIdentity app = new TestApp(exchange.folder()).identity();
 
         assertThat(refusal(unknownKey, target().peerAddress(), 0)).isEqualTo(Reason.UNKNOWN_KEY);
         assertThat(refusal(otherExchange, target().clientAddress(), 0)).isEqualTo(Reason.WRONG_EXCHANGE);
@@ -193,7 +193,7 @@ class BadInputTest {
         return Envelope.sign(exchange.roster(), 0, signer, key, List.of(new Statement.Progress(1, 1)));
     }
 
-    private Reason refusal(Identity self, Address address, int lane) {
+    private Reason refusal(LocalIdentity self, Address address, int lane) {
         return new RawLink(self, TARGET, address, lane).awaitClose().reason();
     }
 
@@ -201,8 +201,8 @@ class BadInputTest {
         return new RawLink(liar(), TARGET, target().peerAddress(), lane.ordinal());
     }
 
-    private Identity liar() {
-        return Identity.ofNode(exchange.roster(), 0, LIAR, liarsKey());
+    private LocalIdentity liar() {
+        return LocalIdentity.ofNode(exchange.roster(), 0, LIAR, liarsKey());
     }
 
     private SigningKey liarsKey() {

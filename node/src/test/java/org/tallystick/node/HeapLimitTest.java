@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 
 /** The figures are those of docs/sizing.md. */
 class HeapLimitTest {
@@ -22,7 +22,7 @@ class HeapLimitTest {
     void onTheMachineThatTheGuideAsksForTheHeapHoldsWhatTwoLiarsCanPutInEveryPartition() throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(Launch.defaultJvmOptions());
+        command.addAll(LaunchOptions.defaultJvmOptions());
         command.addAll(List.of("-XX:MaxRAM=8g", "-XX:+PrintFlagsFinal", "-version"));
 
         Process java = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -12,14 +12,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
 import org.tallystick.storage.StoreOptions;
@@ -40,7 +40,7 @@ class LocalExchangeTest {
             assertThat(app.read(0, partition, 1)).containsExactly("with all");
 
             int maxFaulty = exchange.roster().group(0).maxFaulty();
-            assertThat(Succession.leader(partition, 0, members)).isEqualTo(1);
+            assertThat(LeaderSchedule.leader(partition, 0, members)).isEqualTo(1);
             IntStream.rangeClosed(1, maxFaulty)
                     .forEach(member -> exchange.node(member).kill());
             assertThat(app.publish(0, app.slice(partition, 1, "without the leader")))
@@ -61,7 +61,7 @@ class LocalExchangeTest {
 
     @Test
     void aDiskThatFillsWithoutWarningStopsItsNodeWithAClearErrorAndLosesNothing() throws Exception {
-        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
+        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), LaunchOptions.standard())) {
             LocalNode victim = exchange.node(2);
             var disk = new NodeWithSmallDisk(folder.resolve("disk"));
             victim.start(disk.launch());
@@ -87,7 +87,7 @@ class LocalExchangeTest {
     @Test
     void aNearlyFullDiskRefusesPublishesAndRecoversWhenThereIsRoom() throws Exception {
         long reserve = StoreOptions.DEFAULT.reserveBytes();
-        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), Launch.standard())) {
+        try (var exchange = new LocalExchange(Founding.onLoopback(folder, 4), LaunchOptions.standard())) {
             var disk = new NodeWithSmallDisk(folder.resolve("disk"));
             LocalNode victim = exchange.node(1);
             victim.start(disk.launch());

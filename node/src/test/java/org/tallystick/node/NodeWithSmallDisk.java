@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.storage.device.Disk;
 
 /**
@@ -27,9 +27,9 @@ public final class NodeWithSmallDisk {
         this.control = control;
     }
 
-    Launch launch() throws IOException {
+    LaunchOptions launch() throws IOException {
         makeRoom();
-        return Launch.standard().withMain(NodeWithSmallDisk.class, control.toString());
+        return LaunchOptions.standard().withMain(NodeWithSmallDisk.class, control.toString());
     }
 
     void leaveFree(long bytes) throws IOException {
@@ -47,7 +47,7 @@ public final class NodeWithSmallDisk {
     }
 
     public static void main(String[] args) {
-        NodeMain.run(Path.of(args[0]), _ -> new Wiring() {
+        NodeMain.run(Path.of(args[0]), _ -> new Interceptors() {
             @Override
             public Disk disk(Disk real) {
                 return new NodeWithSmallDisk(Path.of(args[1])).wrap(real);

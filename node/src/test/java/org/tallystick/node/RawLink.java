@@ -14,9 +14,9 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
@@ -30,11 +30,11 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
     private final CompletableFuture<TransportException> closed = new CompletableFuture<>();
     private final BlockingQueue<ToClient> answers = new LinkedBlockingQueue<>();
 
-    RawLink(Identity self, int member, Address address, int lane) {
+    RawLink(LocalIdentity self, int member, Address address, int lane) {
         connection = TRANSPORT.connect(
                 TRANSPORT.nextLoop(),
                 self,
-                new Peer.Node(0, member),
+                new RemoteIdentity.Node(0, member),
                 address,
                 lane,
                 LinkLimits.CLIENT.withHandshakeTimeout(PATIENCE),

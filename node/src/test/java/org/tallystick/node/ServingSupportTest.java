@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.node.clients.ServingSupport;
+import org.tallystick.node.clients.NodeServingHost;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.work.Readers;
+import org.tallystick.node.work.ReaderPool;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
 
@@ -24,13 +24,13 @@ class ServingSupportTest {
         ExchangeFolder files = Founding.onLoopback(folder, 4);
         NodeConfig config = NodeConfig.read(files.configFile(0));
         var inspector = new Inspector(config.seat(), config.keys().agreement(), new SignatureCache(16), () -> 0);
-        var bulk = (Authentic) inspector.inspect(new TestApp(files).slice(1, 0, new byte[Limits.MIB]), false);
-        var vote = (Authentic) inspector.inspect(
+        var bulk = (AuthenticSlice) inspector.inspect(new TestApp(files).slice(1, 0, new byte[Limits.MIB]), false);
+        var vote = (AuthenticSlice) inspector.inspect(
                 new TestApp(files, 0, Courier.NAME).slice(Catalog.GOVERNANCE_PARTITION, 0, "vote"), false);
         var statistics = new Statistics();
-        try (var readers = new Readers(1, 1, statistics)) {
+        try (var readerPool = new ReaderPool(1, 1, statistics)) {
             var neverStarted = new ReplicaThread(statistics, (_, _) -> {});
-            var support = new ServingSupport(neverStarted, readers, () -> 0, statistics, _ -> {
+            var support = new NodeServingHost(neverStarted, readerPool, () -> 0, statistics, _ -> {
                 throw new AssertionError("nobody waits");
             });
             while (support.submit(bulk)) {}

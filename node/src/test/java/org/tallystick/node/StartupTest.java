@@ -25,7 +25,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.transport.config.KeyFile;
 import org.tallystick.transport.config.MemberFile;
@@ -39,7 +39,7 @@ class StartupTest {
 
     StartupTest(@TempDir Path folder) {
         files = Founding.onLoopback(folder, 4);
-        exchange = new LocalExchange(files, Launch.standard());
+        exchange = new LocalExchange(files, LaunchOptions.standard());
     }
 
     @AfterEach
@@ -203,7 +203,7 @@ class StartupTest {
         private Parent() {}
 
         public static void main(String[] args) throws IOException {
-            try (var exchange = new LocalExchange(ExchangeFolder.open(Path.of(args[0])), Launch.standard())) {
+            try (var exchange = new LocalExchange(ExchangeFolder.open(Path.of(args[0])), LaunchOptions.standard())) {
                 exchange.node(0).start();
                 exchange.await(0, "reachable", _ -> true);
                 exchange.node(0).pause();

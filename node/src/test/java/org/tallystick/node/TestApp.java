@@ -9,7 +9,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -26,13 +26,13 @@ import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.transport.Identity;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.config.ClientProfile;
 
 /** An app that speaks the client protocol by hand, so that these tests need no client library. It verifies all it gets. */
 final class TestApp {
     private final ClientProfile profile;
-    private final Identity identity;
+    private final LocalIdentity localIdentity;
     private final Roster roster;
     private final Verifier verifier;
 
@@ -46,17 +46,17 @@ final class TestApp {
 
     TestApp(ExchangeFolder exchange, int issuer, String name) {
         profile = exchange.issue(issuer, name);
-        identity = profile.identity();
+        localIdentity = profile.identity();
         roster = profile.roster();
         verifier = new Verifier(roster, new SignatureCache(1024));
     }
 
-    Identity identity() {
-        return identity;
+    LocalIdentity identity() {
+        return localIdentity;
     }
 
     RawLink connect(int member) {
-        return new RawLink(identity, member, roster.group(0).node(member).clientAddress(), 0);
+        return new RawLink(localIdentity, member, roster.group(0).node(member).clientAddress(), 0);
     }
 
     /** Returns the ID of the new topic's first partition. */
@@ -89,7 +89,7 @@ final class TestApp {
                         .agree(node.keys().agreement(), roster.exchange(), app)
                         .orElseThrow())
                 .toList();
-        return new Submission(slice, Admission.of(tagKeys, slice));
+        return new Submission(slice, Authenticator.of(tagKeys, slice));
     }
 
     /** Sends the slice again after each refusal, as a client would. Returns its proven offset. */

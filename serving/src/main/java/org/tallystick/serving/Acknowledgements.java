@@ -14,10 +14,10 @@ final class Acknowledgements {
     /** How many of those publishers' hashes end in each way. It rules out most slices at one glance. */
     private final int[] countsByHash = new int[1 << 14];
 
-    private final Counters counters;
+    private final ServingCounters servingCounters;
 
-    Acknowledgements(Counters counters) {
-        this.counters = counters;
+    Acknowledgements(ServingCounters servingCounters) {
+        this.servingCounters = servingCounters;
     }
 
     void add(PublisherId publisher, Session session) {
@@ -33,9 +33,11 @@ final class Acknowledgements {
         countsByHash[slotOf(publisher.hashCode())]--;
     }
 
-    /** False only if nobody here waits for the publisher. It takes a hash as {@link Turn} notes it. */
+    /** False only if nobody here waits for the publisher. It takes a hash as {@link TurnOutput} notes it. */
     boolean mayAwait(int publisherHash) {
-        return publisherHash == Turn.SEVERAL_PUBLISHERS ? !sessions.isEmpty() : countsByHash[slotOf(publisherHash)] > 0;
+        return publisherHash == TurnOutput.SEVERAL_PUBLISHERS
+                ? !sessions.isEmpty()
+                : countsByHash[slotOf(publisherHash)] > 0;
     }
 
     private int slotOf(int hash) {
@@ -56,9 +58,10 @@ final class Acknowledgements {
                     var reply = new Reply(ToClient.Logged.of(announcement.range(), batch, slice));
                     for (Session session : waiting) {
                         session.send(reply);
-                        session.publishing.intake.onCertified(slices.get(slice).header());
+                        session.publishHandler.admissionQueue.onCertified(
+                                slices.get(slice).header());
                     }
-                    counters.slicesAcknowledged.increment();
+                    servingCounters.slicesAcknowledged.increment();
                 }
             }
         }

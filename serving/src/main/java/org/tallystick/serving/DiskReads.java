@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 
 /**
  * Runs a shard's reads on the host's readers, a few at a time, with the connections taking turns. The stored log trails
@@ -22,7 +22,11 @@ final class DiskReads {
 
     /** @param work runs on a reader, and returns what to do with its result on the shard's thread */
     private record Read(
-            int partition, long height, Function<LogReader, Runnable> work, Consumer<Problem> onFailure, int retries) {}
+            int partition,
+            long height,
+            Function<LogReader, Runnable> work,
+            Consumer<QueryError> onFailure,
+            int retries) {}
 
     private final Shard shard;
     private final Consumer<DiskTask> readers;
@@ -60,11 +64,11 @@ final class DiskReads {
                 long height,
                 Function<LogReader, T> work,
                 Consumer<T> onResult,
-                Consumer<Problem> onFailure) {
+                Consumer<QueryError> onFailure) {
             // A connection's first few reads are always taken, so that others cannot shut it out by filling the shard.
             if (ownUnfinished >= MAX_WAITING_PER_CONNECTION
                     || (unfinished >= MAX_WAITING && ownUnfinished >= 2 * MAX_RUNNING_PER_CONNECTION)) {
-                onFailure.accept(Problem.BUSY);
+                onFailure.accept(QueryError.BUSY);
                 return;
             }
             count(1);
@@ -105,7 +109,7 @@ final class DiskReads {
 
         /** What is read stays in memory until the client takes it, so nothing is read for one that has stopped. */
         private boolean mayStart() {
-            int allowed = shard.unread.isCrowded() ? 1 : MAX_RUNNING_PER_CONNECTION;
+            int allowed = shard.unreadBytes.isCrowded() ? 1 : MAX_RUNNING_PER_CONNECTION;
             return !waiting.isEmpty() && ownRunning < allowed && session.isWritable();
         }
 
@@ -131,19 +135,19 @@ final class DiskReads {
 
     private int runOnReader(Queue queue, Read read) {
         var log = new LogReader(shard.history, shard.inspector::roster);
-        Runnable outcome = () -> read.onFailure().accept(Problem.UNAVAILABLE);
+        Runnable outcome = () -> read.onFailure().accept(QueryError.UNAVAILABLE);
         try {
             if (log.height(read.partition()) >= read.height()) {
-                shard.counters.diskReads.increment();
+                shard.servingCounters.diskReads.increment();
                 outcome = read.work().apply(log);
             } else if (read.retries() < MAX_RETRIES) {
                 outcome = () -> retryLater(queue, read);
             }
         } catch (DamagedHistoryException damage) {
             outcome = () -> {
-                shard.counters.damagedReads.increment();
+                shard.servingCounters.damagedReads.increment();
                 shard.host.onDamage(read.partition(), damage);
-                read.onFailure().accept(Problem.DAMAGED);
+                read.onFailure().accept(QueryError.DAMAGED);
             };
         } finally {
             // Also after an unforeseen exception, which goes on to the host: the read's place must not be lost.

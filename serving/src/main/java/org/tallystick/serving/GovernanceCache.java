@@ -9,7 +9,7 @@ import org.tallystick.ledger.log.Limits;
 final class GovernanceCache {
     private static final int MAX_BYTES = 4 * Limits.MIB;
 
-    private final Map<Long, Found.Range> byHeightBefore = new HashMap<>();
+    private final Map<Long, ReadResult.Range> byHeightBefore = new HashMap<>();
     private long bytes;
     private int epoch;
 
@@ -25,20 +25,20 @@ final class GovernanceCache {
             byHeightBefore.clear();
             bytes = 0;
         }
-        Found.Range range = byHeightBefore.get(height);
+        ReadResult.Range range = byHeightBefore.get(height);
         return range != null && (range.isFull() || range.delivery().lastHeight() >= head) ? range.delivery() : null;
     }
 
-    void remember(long heightBefore, Found.Range range) {
+    void remember(long heightBefore, ReadResult.Range range) {
         if (bytes > MAX_BYTES) {
             byHeightBefore.clear();
             bytes = 0;
         }
-        Found.Range replaced = byHeightBefore.put(heightBefore, range);
+        ReadResult.Range replaced = byHeightBefore.put(heightBefore, range);
         bytes += costOf(range) - (replaced == null ? 0 : costOf(replaced));
     }
 
-    private static int costOf(Found.Range range) {
+    private static int costOf(ReadResult.Range range) {
         return range.delivery().reply().bytes().length;
     }
 }

@@ -51,27 +51,27 @@ final class LogReader {
         return history.height(partition);
     }
 
-    Found deliveryAfter(int partition, long height, int softLimitBytes) {
+    ReadResult deliveryAfter(int partition, long height, int softLimitBytes) {
         return rangeAfter(partition, height, Long.MAX_VALUE, softLimitBytes, ToClient.Deliver.PREFIX);
     }
 
-    Found fetch(ToNode.Fetch fetch, int softLimitBytes) {
+    ReadResult fetch(ToNode.Fetch fetch, int softLimitBytes) {
         long until = Math.max(fetch.untilHeight(), fetch.afterHeight() + 1);
         Encodable prefix = ToClient.Fetched.prefix(fetch.id(), fetch.partition());
         return rangeAfter(fetch.partition(), fetch.afterHeight(), until, softLimitBytes, prefix);
     }
 
-    private Found rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
+    private ReadResult rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
         long storedHeight = history.height(partition);
         EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
                 .map(stored -> anchors.addTo(stored, prefix))
                 .orElse(null);
         if (range == null) {
-            return new Found.Gone(trimCovering(partition, height + 1));
+            return new ReadResult.Gone(trimCovering(partition, height + 1));
         }
         rangeBytes += range.bytes().length;
         var delivery = new Delivery(new Reply(range), range.lastHeight(), range.sizeBytes());
-        return new Found.Range(delivery, range.lastHeight() < storedHeight);
+        return new ReadResult.Range(delivery, range.lastHeight() < storedHeight);
     }
 
     /** 0 if the log does not reach the offset, and the lowest kept height if the offset is trimmed. */

@@ -48,12 +48,12 @@ public final class Serving {
     private final ServingHost host;
     private final Catalog catalog;
     private final Permissions permissions;
-    private final Heights heights = new Heights();
-    private final Waits waits;
-    private final Counters counters = new Counters();
+    private final PartitionHeights partitionHeights = new PartitionHeights();
+    private final WaitReports waitReports;
+    private final ServingCounters servingCounters = new ServingCounters();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
-    private Turn turn = new Turn();
+    private TurnOutput turnOutput = new TurnOutput();
     private long certifiedRecords;
     private long latestBatchMillis;
 
@@ -67,21 +67,23 @@ public final class Serving {
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
         this.host = host;
-        waits = new Waits(seat, host);
+        waitReports = new WaitReports(seat, host);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
-        heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
+        partitionHeights.raise(Catalog.GOVERNANCE_PARTITION, 0);
+        recovered
+                .governance()
+                .forEach(batch -> hostedTopics(batch).forEach(topic -> partitionHeights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
             if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
                 governanceCommitted(partition.committed().height());
             }
             ChainHead certified = partition.certified();
             if (certified != null) {
-                heights.raise(partition.partition(), certified.height());
+                partitionHeights.raise(partition.partition(), certified.height());
             }
         }
-        var interestShares = new InterestShares(seat);
+        var memoryQuotas = new MemoryQuotas(seat);
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(new Shard(
                     seat,
@@ -89,11 +91,11 @@ public final class Serving {
                     history,
                     host,
                     thread,
-                    counters,
-                    waits,
-                    heights.copy(),
+                    servingCounters,
+                    waitReports,
+                    partitionHeights.copy(),
                     permissions,
-                    interestShares,
+                    memoryQuotas,
                     threads.size())));
         }
         recoveryLearned(recovered.recovery().enacted());
@@ -112,13 +114,13 @@ public final class Serving {
     /** See {@link Effects#certified}. The list must not change afterwards. */
     public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
         var announcement = new Announcement(batches, range);
-        turn.add(announcement);
-        heights.raise(announcement.partition, announcement.lastHeight);
+        turnOutput.add(announcement);
+        partitionHeights.raise(announcement.partition, announcement.lastHeight);
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
                 for (Topic topic : hostedTopics(batch)) {
-                    heights.add(topic, groupId);
-                    notice(shard -> shard.heights.add(topic, groupId));
+                    partitionHeights.add(topic, groupId);
+                    notice(shard -> shard.partitionHeights.add(topic, groupId));
                 }
                 if (catalog.revisedAtHeight() == batch.height()) {
                     notice(Shard::onRightsRevised);
@@ -144,7 +146,7 @@ public final class Serving {
 
     /** See {@link Effects#waitReported}. */
     public void waitReported(WaitReport report) {
-        waits.add(report);
+        waitReports.add(report);
     }
 
     /** See {@link Effects#recoveryLearned}. */
@@ -165,7 +167,7 @@ public final class Serving {
     /** What the shards have counted, by name. Any thread may call this. */
     public Map<String, Long> counters() {
         var values = new TreeMap<String, Long>();
-        counters.addTo(values);
+        servingCounters.addTo(values);
         return values;
     }
 
@@ -180,53 +182,58 @@ public final class Serving {
     }
 
     long connections() {
-        return counters.connections.sum();
+        return servingCounters.connections.sum();
     }
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
-        boolean hasNews = turn.sizeBytes > 0;
+        boolean hasNews = turnOutput.sizeBytes > 0;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {
                 restartIfDrained(mailbox);
             } else if (hasNews) {
-                post(mailbox, turn);
+                post(mailbox, turnOutput);
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turn.slices, turn.sliceBytes);
-            if (turn.records > 0) {
-                certifiedRecords += turn.records;
-                latestBatchMillis =
-                        turn.announcements.getLast().batches.getLast().header().timeMillis();
+            host.onLiveTraffic(turnOutput.slices, turnOutput.sliceBytes);
+            if (turnOutput.records > 0) {
+                certifiedRecords += turnOutput.records;
+                latestBatchMillis = turnOutput
+                        .announcements
+                        .getLast()
+                        .batches
+                        .getLast()
+                        .header()
+                        .timeMillis();
             }
-            turn = new Turn();
+            turnOutput = new TurnOutput();
         }
     }
 
-    private static void post(Mailbox mailbox, Turn turn) {
+    private static void post(Mailbox mailbox, TurnOutput turnOutput) {
         if (mailbox.backlogBytes.get() > MAX_BACKLOG_BYTES) {
             mailbox.hasMissedTurns = true;
             return;
         }
-        mailbox.backlogBytes.addAndGet(turn.sizeBytes);
+        mailbox.backlogBytes.addAndGet(turnOutput.sizeBytes);
         mailbox.shard.thread.execute(() -> {
-            mailbox.backlogBytes.addAndGet(-turn.sizeBytes);
-            mailbox.shard.onTurn(turn);
+            mailbox.backlogBytes.addAndGet(-turnOutput.sizeBytes);
+            mailbox.shard.onTurn(turnOutput);
         });
     }
 
     private void restartIfDrained(Mailbox mailbox) {
         if (mailbox.backlogBytes.get() == 0) {
             mailbox.hasMissedTurns = false;
-            Heights latest = heights.copy();
+            PartitionHeights latest = partitionHeights.copy();
             Standing present = standing;
             mailbox.shard.thread.execute(() -> mailbox.shard.restart(latest, present));
         }
     }
 
     private void notice(Consumer<Shard> notice) {
-        turn.add(notice);
+        turnOutput.add(notice);
     }
 
     private List<Topic> hostedTopics(Batch governance) {

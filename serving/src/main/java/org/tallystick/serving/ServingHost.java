@@ -4,13 +4,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.proof.WaitReport;
 
 /** What serving needs from its node. Every method is called from the shards' threads, and none may block. */
 public interface ServingHost {
     /** Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again. */
-    boolean submit(Authentic slice);
+    boolean submit(AuthenticSlice slice);
 
     /** From 0 while the store keeps up, to 1 when no more slices should be let in. */
     default double storePressure() {
@@ -21,8 +21,8 @@ public interface ServingHost {
     WaitReport announceWait(int waitMillis);
 
     /** Asked only while serving is set up. */
-    default DoorSizes doorSizes() {
-        return DoorSizes.DEFAULT;
+    default AdmissionSizes admissionSizes() {
+        return AdmissionSizes.DEFAULT;
     }
 
     /** Runs a task that may wait for the disk, on another thread. A shard has at most 16 unfinished. Drops none. */

@@ -7,7 +7,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -19,17 +19,17 @@ public final class Session {
 
     final Shard shard;
     final AppId app;
-    final InterestShares.Account interests;
+    final MemoryQuotas.Account interests;
     final SessionReads reads;
-    final Publishing publishing;
+    final PublishHandler publishHandler;
     final Subscriptions subscriptions;
-    /** For {@link WritePace}: whether the session is in its queue, and since when. */
+    /** For {@link WriteCoalescer}: whether the session is in its queue, and since when. */
     boolean awaitsWrite;
 
     long awaitsWriteSinceMicros;
     private final List<Reply> gathered = new ArrayList<>();
     private int gatheredBytes;
-    private final Queries queries;
+    private final QueryHandler queryHandler;
     private final String member;
     private long revokedAtHeight;
     private final ClientLink link;
@@ -43,11 +43,11 @@ public final class Session {
         this.member = shard.permissions.memberOf(app);
         this.revokedAtHeight = shard.permissions.revokedAt(member, app);
         this.link = link;
-        this.interests = shard.interestShares.accountOf(app);
+        this.interests = shard.memoryQuotas.accountOf(app);
         this.reads = new SessionReads(this);
-        this.publishing = new Publishing(this, app);
+        this.publishHandler = new PublishHandler(this, app);
         this.subscriptions = new Subscriptions(this);
-        this.queries = new Queries(this);
+        this.queryHandler = new QueryHandler(this);
     }
 
     public void onRequest(ToNode request) {
@@ -55,20 +55,20 @@ public final class Session {
             return;
         }
         switch (request) {
-            case ToNode.Publish publish -> publishing.publish(publish.submissions(), publish.ageMillis() * 1000L);
+            case ToNode.Publish publish -> publishHandler.publish(publish.submissions(), publish.ageMillis() * 1000L);
             case ToNode.Subscribe subscribe -> subscriptions.subscribe(subscribe);
             case ToNode.Unsubscribe unsubscribe -> unsubscribe.partitions().forEach(subscriptions::unsubscribe);
             case ToNode.Credit credit -> subscriptions.addCredit(credit.bytes());
-            case ToNode.SequenceQuery query -> queries.answer(query);
-            case ToNode.FinalSequenceQuery query -> queries.answer(query);
-            case ToNode.Locate query -> queries.answer(query);
-            case ToNode.LocateTime query -> queries.answer(query);
-            case ToNode.CheckpointQuery query -> queries.answer(query);
-            case ToNode.Fetch query -> queries.answer(query);
-            case ToNode.HeadQuery query -> queries.answer(query);
-            case ToNode.HeadProofQuery query -> queries.answer(query);
-            case ToNode.StatusQuery query -> queries.answer(query);
-            case ToNode.Accuse accusation -> queries.answer(accusation);
+            case ToNode.SequenceQuery query -> queryHandler.answer(query);
+            case ToNode.FinalSequenceQuery query -> queryHandler.answer(query);
+            case ToNode.Locate query -> queryHandler.answer(query);
+            case ToNode.LocateTime query -> queryHandler.answer(query);
+            case ToNode.CheckpointQuery query -> queryHandler.answer(query);
+            case ToNode.Fetch query -> queryHandler.answer(query);
+            case ToNode.HeadQuery query -> queryHandler.answer(query);
+            case ToNode.HeadProofQuery query -> queryHandler.answer(query);
+            case ToNode.StatusQuery query -> queryHandler.answer(query);
+            case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.Ping ping -> send(new ToClient.Pong(ping.id()));
         }
         shard.settle();
@@ -77,7 +77,7 @@ public final class Session {
     /** The link's queue has drained. */
     public void onWritable() {
         if (!isClosed && link.isWritable()) {
-            shard.unread.clear(this);
+            shard.unreadBytes.clear(this);
             reads.resume();
             subscriptions.catchUp();
             shard.settle();
@@ -88,9 +88,9 @@ public final class Session {
     public void onClosed() {
         if (!isClosed) {
             isClosed = true;
-            shard.unread.clear(this);
+            shard.unreadBytes.clear(this);
             reads.close();
-            publishing.close();
+            publishHandler.close();
             subscriptions.close();
             shard.forget(this);
         }
@@ -105,14 +105,14 @@ public final class Session {
         write(reply);
     }
 
-    /** Like {@link #send}, but it may wait for others, as {@link WritePace} decides. Only within a turn. */
+    /** Like {@link #send}, but it may wait for others, as {@link WriteCoalescer} decides. Only within a turn. */
     void sendSoon(Reply reply) {
         gathered.add(reply);
         gatheredBytes += reply.sizeBytes();
         if (gatheredBytes >= MAX_GATHERED_BYTES) {
             sendGathered();
         } else {
-            shard.writePace.add(this);
+            shard.writeCoalescer.add(this);
         }
     }
 
@@ -134,7 +134,7 @@ public final class Session {
         link.send(reply);
         if (!link.isWritable()) {
             // A queued frame costs memory beyond its bytes, which matters for tiny ones.
-            shard.unread.add(this, reply.sizeBytes() + FRAME_OVERHEAD_BYTES);
+            shard.unreadBytes.add(this, reply.sizeBytes() + FRAME_OVERHEAD_BYTES);
         }
     }
 
@@ -158,18 +158,18 @@ public final class Session {
 
     /** Why this node can say nothing about the partition, or null if it can. */
     @Nullable
-    Problem problemWith(int partition) {
+    QueryError problemWith(int partition) {
         if (!shard.mayAnswer()) {
-            return Problem.UNAVAILABLE;
+            return QueryError.UNAVAILABLE;
         }
-        return shard.heights.isHosted(partition) ? null : Problem.UNKNOWN_PARTITION;
+        return shard.partitionHeights.isHosted(partition) ? null : QueryError.UNKNOWN_PARTITION;
     }
 
     /** Like {@link #problemWith}, for what only the topic's readers may learn. A header's hashes can give a message away too. */
     @Nullable
-    Problem problemWithReading(int partition) {
-        Problem problem = problemWith(partition);
-        return problem != null || mayRead(partition) ? problem : Problem.FORBIDDEN;
+    QueryError problemWithReading(int partition) {
+        QueryError queryError = problemWith(partition);
+        return queryError != null || mayRead(partition) ? queryError : QueryError.FORBIDDEN;
     }
 
     boolean mayRead(int partition) {
@@ -206,7 +206,7 @@ public final class Session {
         subscriptions.catchUp();
         isUnsettled = false;
         if (isClosed) {
-            publishing.stopListeningIfDone();
+            publishHandler.stopListeningIfDone();
         }
         if (isOverrun) {
             drop("the client has stopped reading, and the node needs the memory");
@@ -217,7 +217,7 @@ public final class Session {
 
     void drop(String reason) {
         if (!isClosed) {
-            shard.counters.clientsDropped.increment();
+            shard.servingCounters.clientsDropped.increment();
             onClosed();
             link.close(reason);
         }

@@ -4,7 +4,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 
 /**
  * One connection's two ways to the disk. Live traffic waits on questions and on the last few batches, so those are read
@@ -36,10 +36,10 @@ final class SessionReads {
      * "catching up" or "current" (P7), so a change of standing starts the question again.
      */
     <T> void lookUp(
-            int partition, BiFunction<LogReader, Long, T> work, Consumer<T> onResult, Consumer<Problem> onFailure) {
-        Problem problem = session.problemWith(partition);
-        if (problem != null) {
-            onFailure.accept(problem);
+            int partition, BiFunction<LogReader, Long, T> work, Consumer<T> onResult, Consumer<QueryError> onFailure) {
+        QueryError queryError = session.problemWith(partition);
+        if (queryError != null) {
+            onFailure.accept(queryError);
             return;
         }
         long height = shard.heightOwed(partition);
@@ -63,11 +63,11 @@ final class SessionReads {
             int partition,
             long afterHeight,
             int wantedBytes,
-            BiFunction<LogReader, Integer, Found> work,
-            Consumer<Found> onResult,
-            Consumer<Problem> onFailure) {
+            BiFunction<LogReader, Integer, ReadResult> work,
+            Consumer<ReadResult> onResult,
+            Consumer<QueryError> onFailure) {
         // A client can do nothing until it has the governance log.
-        boolean isPrompt = shard.heights.of(partition) - afterHeight <= NEAR_HEAD_BATCHES
+        boolean isPrompt = shard.partitionHeights.of(partition) - afterHeight <= NEAR_HEAD_BATCHES
                 || partition == Catalog.GOVERNANCE_PARTITION;
         int limitBytes = Math.min(wantedBytes, isPrompt ? MAX_PROMPT_BYTES : MAX_BACKLOG_BYTES);
         (isPrompt ? prompt : backlog)

@@ -28,24 +28,24 @@ public final class Shard {
     final Inspector inspector;
     final ServingHost host;
     final ShardThread thread;
-    final Counters counters;
+    final ServingCounters servingCounters;
     final History history;
     final Permissions permissions;
-    final InterestShares interestShares;
-    final DoorSizes doorSizes;
+    final MemoryQuotas memoryQuotas;
+    final AdmissionSizes admissionSizes;
     final DiskReads promptReads;
     final DiskReads backlogReads;
-    final Feeds feeds;
-    final Unread unread;
+    final SubscriptionIndex subscriptionIndex;
+    final UnreadBytes unreadBytes;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
     /** By the member that issued the app. */
-    final Door[] doors;
+    final AdmissionController[] doors;
 
     final TrafficMix mix = new TrafficMix();
-    final WritePace writePace;
-    final Reassurance reassurance;
-    Heights heights;
+    final WriteCoalescer writeCoalescer;
+    final OverloadNotice overloadNotice;
+    PartitionHeights partitionHeights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
 
@@ -68,28 +68,29 @@ public final class Shard {
             History history,
             ServingHost host,
             ShardThread thread,
-            Counters counters,
-            Waits waits,
-            Heights heights,
+            ServingCounters servingCounters,
+            WaitReports waitReports,
+            PartitionHeights partitionHeights,
             Permissions permissions,
-            InterestShares interestShares,
+            MemoryQuotas memoryQuotas,
             int shardCount) {
         this.permissions = permissions;
-        this.interestShares = interestShares;
+        this.memoryQuotas = memoryQuotas;
         this.inspector = inspector;
         this.host = host;
         this.thread = thread;
-        this.counters = counters;
-        this.heights = heights;
-        this.feeds = new Feeds(RECENT_BYTES_PER_NODE / shardCount);
-        this.unread = new Unread(shardCount);
-        this.acknowledgements = new Acknowledgements(counters);
-        this.doors = new Door[seat.size()];
-        this.doorSizes = host.doorSizes();
-        var main = new Door(this, shardCount, null);
-        Arrays.setAll(doors, member -> member == seat.member() ? main : new Door(this, shardCount, main));
-        this.writePace = new WritePace(this, main.usualDelay);
-        this.reassurance = new Reassurance(this, main, waits, sessions);
+        this.servingCounters = servingCounters;
+        this.partitionHeights = partitionHeights;
+        this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
+        this.unreadBytes = new UnreadBytes(shardCount);
+        this.acknowledgements = new Acknowledgements(servingCounters);
+        this.doors = new AdmissionController[seat.size()];
+        this.admissionSizes = host.admissionSizes();
+        var main = new AdmissionController(this, shardCount, null);
+        Arrays.setAll(
+                doors, member -> member == seat.member() ? main : new AdmissionController(this, shardCount, main));
+        this.writeCoalescer = new WriteCoalescer(this, main.baselineLatency);
+        this.overloadNotice = new OverloadNotice(this, main, waitReports, sessions);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
@@ -99,7 +100,7 @@ public final class Shard {
     public Session open(AppId app, ClientLink link) {
         var session = new Session(this, app, link);
         sessions.add(session);
-        counters.connections.increment();
+        servingCounters.connections.increment();
         if (isLeaving) {
             // Before the standing, or the client would settle here first.
             session.send(new ToClient.Leaving());
@@ -110,27 +111,27 @@ public final class Shard {
     }
 
     /** Announcements go first, so that what a notice looks up in the log includes all of its own turn. */
-    void onTurn(Turn turn) {
+    void onTurn(TurnOutput turnOutput) {
         readClock();
         boolean mayAnswer = mayAnswer();
-        for (int i = 0, count = turn.announcements.size(); i < count; i++) {
-            int partition = turn.partitions[i];
-            heights.raise(partition, turn.lastHeights[i]);
-            if (feeds.hasSubscribers(partition)) {
-                feeds.onCertified(turn.announcements.get(i));
+        for (int i = 0, count = turnOutput.announcements.size(); i < count; i++) {
+            int partition = turnOutput.partitions[i];
+            partitionHeights.raise(partition, turnOutput.lastHeights[i]);
+            if (subscriptionIndex.hasSubscribers(partition)) {
+                subscriptionIndex.onCertified(turnOutput.announcements.get(i));
             }
-            if (mayAnswer && acknowledgements.mayAwait(turn.publisherHashes[i])) {
-                acknowledgements.onCertified(turn.announcements.get(i));
+            if (mayAnswer && acknowledgements.mayAwait(turnOutput.publisherHashes[i])) {
+                acknowledgements.onCertified(turnOutput.announcements.get(i));
             }
         }
-        for (Consumer<Shard> notice : turn.notices) {
+        for (Consumer<Shard> notice : turnOutput.notices) {
             notice.accept(this);
         }
-        mix.add(turn, nowMicros);
-        for (Door door : doors) {
-            door.admit();
+        mix.add(turnOutput, nowMicros);
+        for (AdmissionController admissionController : doors) {
+            admissionController.admit();
         }
-        writePace.writeWhatIsDue();
+        writeCoalescer.writeWhatIsDue();
         settle();
     }
 
@@ -140,13 +141,13 @@ public final class Shard {
 
     void onPassed(SliceHeader slice) {
         for (Session session : acknowledgements.sessionsOf(slice.publisher())) {
-            session.publishing.onPassed(slice);
+            session.publishHandler.onPassed(slice);
         }
     }
 
     void onRefused(SliceHeader slice, Refusal reason) {
         for (Session session : acknowledgements.sessionsOf(slice.publisher())) {
-            session.publishing.onRefused(slice, reason);
+            session.publishHandler.onRefused(slice, reason);
         }
     }
 
@@ -157,7 +158,7 @@ public final class Shard {
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
-                session.publishing.intake.refuseWaiting();
+                session.publishHandler.admissionQueue.refuseWaiting();
             }
         }
     }
@@ -168,15 +169,15 @@ public final class Shard {
 
     void sendClientsAway() {
         isLeaving = true;
-        new Farewells(this, sessions).step();
+        new ShutdownNotice(this, sessions).step();
     }
 
     /** The shard has missed announcements, so it cannot tell what it owes its clients. They will connect again. */
-    void restart(Heights latest, Standing present) {
+    void restart(PartitionHeights latest, Standing present) {
         for (Session session : List.copyOf(sessions)) {
             session.drop("the node fell too far behind with its clients");
         }
-        heights = latest;
+        partitionHeights = latest;
         standing = present;
     }
 
@@ -186,7 +187,8 @@ public final class Shard {
      */
     long heightOwed(int partition) {
         return Math.max(
-                heights.of(partition), partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
+                partitionHeights.of(partition),
+                partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
     }
 
     /** P7: a node that is catching up says nothing about the log. */
@@ -218,6 +220,6 @@ public final class Shard {
 
     void forget(Session session) {
         sessions.remove(session);
-        counters.connections.decrement();
+        servingCounters.connections.decrement();
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -41,21 +41,21 @@ final class Subscriptions {
         for (PartitionHeight after : request.after()) {
             int partition = after.partition();
             unsubscribe(partition);
-            Problem problem =
-                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWithReading(partition) : Problem.BUSY;
-            if (problem == null
+            QueryError queryError =
+                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWithReading(partition) : QueryError.BUSY;
+            if (queryError == null
                     && isCharged(partition)
-                    && !session.interests.tryTake(InterestShares.SUBSCRIPTION_BYTES)) {
-                problem = Problem.BUSY;
+                    && !session.interests.tryTake(MemoryQuotas.SUBSCRIPTION_BYTES)) {
+                queryError = QueryError.BUSY;
             }
-            if (problem != null) {
-                session.send(new ToClient.Failed(request.id(), partition, problem));
+            if (queryError != null) {
+                session.send(new ToClient.Failed(request.id(), partition, queryError));
                 continue;
             }
             var subscription = new Subscription(this, request.id(), partition, after.height());
             byPartition.put(partition, subscription);
-            shard.feeds.add(subscription);
-            shard.counters.subscriptions.increment();
+            shard.subscriptionIndex.add(subscription);
+            shard.servingCounters.subscriptions.increment();
             queueIfBehind(subscription);
         }
         catchUp();
@@ -71,10 +71,10 @@ final class Subscriptions {
         if (subscription != null) {
             subscription.isEnded = true;
             behind.remove(subscription);
-            shard.feeds.remove(subscription);
-            shard.counters.subscriptions.decrement();
+            shard.subscriptionIndex.remove(subscription);
+            shard.servingCounters.subscriptions.decrement();
             if (isCharged(partition)) {
-                session.interests.release(InterestShares.SUBSCRIPTION_BYTES);
+                session.interests.release(MemoryQuotas.SUBSCRIPTION_BYTES);
             }
         }
     }
@@ -84,7 +84,8 @@ final class Subscriptions {
                 .filter(subscription -> !session.mayRead(subscription.partition))
                 .toList()
                 .forEach(subscription -> end(
-                        subscription, new ToClient.Failed(subscription.id, subscription.partition, Problem.FORBIDDEN)));
+                        subscription,
+                        new ToClient.Failed(subscription.id, subscription.partition, QueryError.FORBIDDEN)));
     }
 
     void close() {
@@ -138,10 +139,10 @@ final class Subscriptions {
         Delivery cached = isGovernance(subscription)
                 ? shard.governance.after(
                         subscription.height,
-                        shard.heights.of(subscription.partition),
+                        shard.partitionHeights.of(subscription.partition),
                         shard.inspector.roster().epoch())
                 : null;
-        return cached != null ? cached : shard.feeds.recentAfter(subscription);
+        return cached != null ? cached : shard.subscriptionIndex.recentAfter(subscription);
     }
 
     private void read(Subscription subscription) {
@@ -156,17 +157,18 @@ final class Subscriptions {
                 after,
                 limitBytes,
                 (log, bytes) -> log.deliveryAfter(partition, after, bytes),
-                found -> {
+                readResult -> {
                     reads--;
-                    switch (found) {
-                        case Found.Range range -> onRead(subscription, range);
-                        case Found.Gone gone -> end(subscription, new ToClient.Trimmed(subscription.id, gone.proof()));
+                    switch (readResult) {
+                        case ReadResult.Range range -> onRead(subscription, range);
+                        case ReadResult.Gone gone ->
+                            end(subscription, new ToClient.Trimmed(subscription.id, gone.proof()));
                     }
                     catchUp();
                 },
-                problem -> {
+                queryError -> {
                     reads--;
-                    end(subscription, new ToClient.Failed(subscription.id, partition, problem));
+                    end(subscription, new ToClient.Failed(subscription.id, partition, queryError));
                     catchUp();
                 });
     }
@@ -177,12 +179,12 @@ final class Subscriptions {
             session.send(
                     shard.mayAnswer()
                             ? why
-                            : new ToClient.Failed(subscription.id, subscription.partition, Problem.UNAVAILABLE));
+                            : new ToClient.Failed(subscription.id, subscription.partition, QueryError.UNAVAILABLE));
         }
     }
 
     /** A finished read is sent even if the credit has run out since: live partitions could starve it otherwise. */
-    private void onRead(Subscription subscription, Found.Range range) {
+    private void onRead(Subscription subscription, ReadResult.Range range) {
         if (isGovernance(subscription)) {
             shard.governance.remember(subscription.height, range);
         }
@@ -201,12 +203,12 @@ final class Subscriptions {
         session.send(delivery.reply());
         queueIfBehind(subscription);
         if (!subscription.isCatchingUp) {
-            shard.feeds.onCaughtUp(subscription);
+            shard.subscriptionIndex.onCaughtUp(subscription);
         }
     }
 
     private void queueIfBehind(Subscription subscription) {
-        subscription.isCatchingUp = subscription.height < shard.heights.of(subscription.partition);
+        subscription.isCatchingUp = subscription.height < shard.partitionHeights.of(subscription.partition);
         if (subscription.isCatchingUp && isGovernance(subscription)) {
             // It needs no credit, so it must not wait behind those that do.
             behind.addFirst(subscription);
@@ -220,7 +222,7 @@ final class Subscriptions {
         if (!isGovernance(subscription)) {
             creditBytes -= delivery.sizeBytes();
         }
-        shard.counters.deliveredBytes.add(delivery.sizeBytes());
+        shard.servingCounters.deliveredBytes.add(delivery.sizeBytes());
     }
 
     /** Whether it reads any topic. Publishers follow the governance log too. */

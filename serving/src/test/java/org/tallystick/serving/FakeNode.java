@@ -18,7 +18,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.inspect.Authentic;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.AgreementSecret;
@@ -33,8 +33,8 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Propose;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -79,7 +79,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final ArrayDeque<Runnable> reads = new ArrayDeque<>();
     final ArrayDeque<Runnable> backlogReads = new ArrayDeque<>();
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
-    final List<Authentic> submitted = new ArrayList<>();
+    final List<AuthenticSlice> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
     final List<Integer> announcedWaits = new ArrayList<>();
     final App customs;
@@ -196,7 +196,7 @@ final class FakeNode implements ServingHost, ShardThread {
         Authorship authorship = Authorship.sign(seat.roster().exchange(), app.credential(), signer, List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        return new Submission(slice, Admission.of(List.of(), slice));
+        return new Submission(slice, Authenticator.of(List.of(), slice));
     }
 
     /** Adds this node's tag. It takes only so many slices a second without one. */
@@ -209,7 +209,7 @@ final class FakeNode implements ServingHost, ShardThread {
                         app.credential().app())
                 .orElseThrow();
         List<TagKey> keys = Collections.nCopies(seat.size(), key);
-        return untagged -> new Submission(untagged.slice(), Admission.of(keys, untagged.slice()));
+        return untagged -> new Submission(untagged.slice(), Authenticator.of(keys, untagged.slice()));
     }
 
     void createTopic(String name, int partitions) {
@@ -219,7 +219,7 @@ final class FakeNode implements ServingHost, ShardThread {
     /** Something that is member 0's own affair. */
     void enact(Change change) {
         var motion = new Motion(0, governance.size(), Retention.UNLIMITED, "", List.of(change));
-        govern(bank, Propose.sign(seat.roster().exchange(), authorities.getFirst(), motion));
+        govern(bank, OpenMotion.sign(seat.roster().exchange(), authorities.getFirst(), motion));
     }
 
     void govern(App app, Encodable command) {
@@ -336,7 +336,7 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public boolean submit(Authentic slice) {
+    public boolean submit(AuthenticSlice slice) {
         return !isReplicaFull && submitted.add(slice);
     }
 

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -33,7 +33,7 @@ class PermissionsTest {
 
     @Test
     void whoMayNotReadLearnsNothingButItsOwnSequenceNumberEvenAfterARestart() {
-        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-0")));
+        node.enact(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0")));
         node.syncAndRun();
         assertAllIsRefused(guest);
         guest.ask(new ToNode.SequenceQuery(9, node.guest.publisher(), SECRETS));
@@ -48,7 +48,7 @@ class PermissionsTest {
 
     @Test
     void aSuccessorInheritsNoRightToReadWhileTheGovernanceLogLags() {
-        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-1")));
+        node.enact(new SetAccess(TOPIC, Right.READ, AppSet.of("member-1")));
         node.syncAndRun();
 
         node.hearOfSuccessor(1, "newcomer");
@@ -61,7 +61,7 @@ class PermissionsTest {
         FakeClient bank = node.connect(node.bank).withCredit();
         guest.subscribe(SECRETS, 2);
         bank.subscribe(SECRETS, 2);
-        node.enact(new SetAccess(TOPIC, Right.READ, Audience.of("member-0/bank")));
+        node.enact(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0/bank")));
         node.syncAndRun();
         node.certify(node.slice(node.customs, SECRETS, 1, "news"));
         node.syncAndRun();
@@ -70,7 +70,7 @@ class PermissionsTest {
         assertThat(guest.heightsDelivered(SECRETS)).isEmpty();
         assertThat(guest.received(ToClient.Failed.class))
                 .extracting(ToClient.Failed::problem)
-                .containsExactly(Problem.FORBIDDEN);
+                .containsExactly(QueryError.FORBIDDEN);
     }
 
     @Test
@@ -104,7 +104,7 @@ class PermissionsTest {
 
         assertThat(client.received(ToClient.Failed.class))
                 .hasSameSizeAs(questions)
-                .allMatch(failed -> failed.problem() == Problem.FORBIDDEN);
+                .allMatch(failed -> failed.problem() == QueryError.FORBIDDEN);
         assertThat(client.received(ToClient.Heads.class).getFirst().heights())
                 .containsExactly(new PartitionHeight(SECRETS, 0));
         assertThat(client.heightsDelivered(SECRETS)).isEmpty();

@@ -10,8 +10,8 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.machine.Costs;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.NetworkCosts;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.World;
 
 /**
@@ -35,11 +35,11 @@ record GroupCosts(
     static GroupCosts measure(int members, int groups) {
         var world = new World(1, null);
         var exchange = new SimulatedExchange(world, members, groups, Tuning.DEFAULT);
-        List<Machine> nodes = exchange.groups().stream()
+        List<SimulatedMachine> nodes = exchange.groups().stream()
                 .flatMap(group -> group.machines().stream())
                 .toList();
-        nodes.forEach(Machine::start);
-        exchange.runUntil(() -> nodes.stream().allMatch(Machine::isVoting));
+        nodes.forEach(SimulatedMachine::start);
+        exchange.runUntil(() -> nodes.stream().allMatch(SimulatedMachine::isVoting));
 
         var topics = new ArrayList<Topic>();
         IntStream.range(0, groups)
@@ -65,18 +65,19 @@ record GroupCosts(
         long[] messagesBefore =
                 nodes.stream().mapToLong(node -> node.costs().messages()).toArray();
         exchange.runFor(IDLE_SECONDS * World.SECOND);
-        DoubleSummaryStatistics bytes = rates(nodes, Costs::bytes, bytesBefore);
+        DoubleSummaryStatistics bytes = rates(nodes, NetworkCosts::bytes, bytesBefore);
         return new GroupCosts(
                 groups,
                 nodes.size(),
                 nodes.stream().mapToInt(node -> node.costs().neighbours()).max().orElseThrow(),
                 bytes.getAverage(),
                 bytes.getMax(),
-                rates(nodes, Costs::messages, messagesBefore).getMax(),
+                rates(nodes, NetworkCosts::messages, messagesBefore).getMax(),
                 spreadMillis);
     }
 
-    private static DoubleSummaryStatistics rates(List<Machine> nodes, ToLongFunction<Costs> count, long[] before) {
+    private static DoubleSummaryStatistics rates(
+            List<SimulatedMachine> nodes, ToLongFunction<NetworkCosts> count, long[] before) {
         return IntStream.range(0, nodes.size())
                 .mapToDouble(i -> (count.applyAsLong(nodes.get(i).costs()) - before[i]) / (double) IDLE_SECONDS)
                 .summaryStatistics();

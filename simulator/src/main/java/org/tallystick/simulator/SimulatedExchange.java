@@ -19,23 +19,23 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Charter;
-import org.tallystick.ledger.roster.Succession;
-import org.tallystick.simulator.app.App;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.app.AppProcess;
-import org.tallystick.simulator.app.Browser;
+import org.tallystick.simulator.app.GovernanceApp;
 import org.tallystick.simulator.app.GuestApp;
-import org.tallystick.simulator.app.Office;
 import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.app.SeekingApp;
+import org.tallystick.simulator.app.SimulatedApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.lie.Conspiracy;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.machine.Network;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Fault;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedNetwork;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** An exchange and its applications, with verbs to tell a story in. Every invariant is checked all the while. */
@@ -47,11 +47,11 @@ public final class SimulatedExchange {
     private static final int SPARE_BYTES = 64 * Limits.KIB;
     private static final long LOOKING_GAP_MICROS = 20 * World.MILLISECOND;
 
-    private final Stage stage;
+    private final SimulatedGroup simulatedGroup;
     private final World world;
     private final Conspiracy conspiracy;
     private final List<SimulatedExchange> groups;
-    private final List<App> apps;
+    private final List<SimulatedApp> apps;
     private int names;
 
     /** Its machines are not started yet. */
@@ -66,20 +66,23 @@ public final class SimulatedExchange {
 
     /** The groups beyond the first {@code founded} have machines, but no part in the exchange before {@link #addGroup}. */
     public SimulatedExchange(World world, int members, int groupCount, int founded, Tuning tuning) {
-        this(Stage.of(world, members, groupCount, founded, tuning).getFirst(), new ArrayList<>(), new ArrayList<>());
+        this(
+                SimulatedGroup.of(world, members, groupCount, founded, tuning).getFirst(),
+                new ArrayList<>(),
+                new ArrayList<>());
         groups.add(this);
         while (groups.size() < groupCount) {
-            groups.add(new SimulatedExchange(stage.group(groups.size()), groups, apps));
+            groups.add(new SimulatedExchange(simulatedGroup.group(groups.size()), groups, apps));
         }
     }
 
-    private SimulatedExchange(Stage stage, List<SimulatedExchange> groups, List<App> apps) {
-        this.world = stage.world();
-        this.stage = stage;
+    private SimulatedExchange(SimulatedGroup simulatedGroup, List<SimulatedExchange> groups, List<SimulatedApp> apps) {
+        this.world = simulatedGroup.world();
+        this.simulatedGroup = simulatedGroup;
         this.groups = groups;
         this.apps = apps;
-        conspiracy = new Conspiracy(stage);
-        stage.founders().members().forEach(member -> new Machine(stage, member));
+        conspiracy = new Conspiracy(simulatedGroup);
+        simulatedGroup.founders().members().forEach(member -> new SimulatedMachine(simulatedGroup, member));
     }
 
     public SimulatedExchange group(int group) {
@@ -90,12 +93,12 @@ public final class SimulatedExchange {
         return Collections.unmodifiableList(groups);
     }
 
-    public Stage stage() {
-        return stage;
+    public SimulatedGroup stage() {
+        return simulatedGroup;
     }
 
-    public Network network() {
-        return stage.network();
+    public SimulatedNetwork network() {
+        return simulatedGroup.network();
     }
 
     public Conspiracy conspiracy() {
@@ -106,34 +109,34 @@ public final class SimulatedExchange {
         return world.coverage().of(what);
     }
 
-    public List<Machine> machines() {
+    public List<SimulatedMachine> machines() {
         return network().machines();
     }
 
-    public List<Machine> honest() {
-        return machines().stream().filter(Machine::isHonest).toList();
+    public List<SimulatedMachine> honest() {
+        return machines().stream().filter(SimulatedMachine::isHonest).toList();
     }
 
-    public Machine member(int member) {
+    public SimulatedMachine member(int member) {
         return machines().get(member);
     }
 
-    public List<App> apps() {
+    public List<SimulatedApp> apps() {
         return Collections.unmodifiableList(apps);
     }
 
     public void startAll() {
-        machines().forEach(Machine::start);
+        machines().forEach(SimulatedMachine::start);
     }
 
     public void cutPowerEverywhere() {
-        world.record(Fault.POWER_LOSS_EVERYWHERE, "everyone");
-        machines().forEach(Machine::cutPower);
+        world.record(Accident.POWER_LOSS_EVERYWHERE, "everyone");
+        machines().forEach(SimulatedMachine::cutPower);
     }
 
     /** Adds a second machine with the member's keys. Each runs the honest code, and knows nothing of the other. */
-    public Machine addTwinOf(int member) {
-        var twin = new Machine(stage, member);
+    public SimulatedMachine addTwinOf(int member) {
+        var twin = new SimulatedMachine(simulatedGroup, member);
         conspiracy.recruit(member(member), List.of(), 0);
         conspiracy.recruit(twin, List.of(), 0);
         world.record(Lie.TWINS, twin);
@@ -150,7 +153,7 @@ public final class SimulatedExchange {
     }
 
     public void createTopic(CreateTopic command, int home, Consumer<Topic> whenCreated) {
-        var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+        var admin = new AppProcess(simulatedGroup, newApp(home, "admin"), ClientOptions.DEFAULT);
         admin.use(client -> admin.whenDone(
                 client.createTopic(command),
                 creation -> {
@@ -162,8 +165,9 @@ public final class SimulatedExchange {
 
     /** Submits the group's charter, and calls back once it is in the exchange. */
     public void addGroup(int group, int home, Runnable whenAdded) {
-        Charter charter = Objects.requireNonNull(stage.founders().roster().charterOf(group));
-        var admin = new AppProcess(stage, newApp(home, "admin"), ClientOptions.DEFAULT);
+        Charter charter =
+                Objects.requireNonNull(simulatedGroup.founders().roster().charterOf(group));
+        var admin = new AppProcess(simulatedGroup, newApp(home, "admin"), ClientOptions.DEFAULT);
         admin.use(client -> admin.whenDone(
                 client.addGroup(charter),
                 _ -> {
@@ -174,36 +178,37 @@ public final class SimulatedExchange {
     }
 
     public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
-        return enrolled(new PublisherApp(stage, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
+        return enrolled(new PublisherApp(simulatedGroup, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
     }
 
     public GuestApp guestAt(int home) {
-        return enrolled(new GuestApp(stage, newApp(home, "guest")));
+        return enrolled(new GuestApp(simulatedGroup, newApp(home, "guest")));
     }
 
     /** Proposes the changes, gathers the approvals that they need, and calls back once they have taken effect. */
     public void enact(int proposer, List<Change> changes, Runnable whenEnacted) {
-        Office.enact(stage, proposer, changes, whenEnacted);
+        GovernanceApp.enact(simulatedGroup, proposer, changes, whenEnacted);
     }
 
     public SubscriberApp subscriberAt(int home, Topic topic) {
-        return enrolled(new SubscriberApp(stage, newApp(home, "sub"), ClientOptions.DEFAULT, topic));
+        return enrolled(new SubscriberApp(simulatedGroup, newApp(home, "sub"), ClientOptions.DEFAULT, topic));
     }
 
     /** A subscriber that talks to no other member. Nobody waits for it to finish. */
     public SubscriberApp readerOfOnly(int member, Topic topic) {
-        return new SubscriberApp(stage, newApp(member, "reader"), ClientOptions.DEFAULT.withOnlyMember(member), topic);
+        return new SubscriberApp(
+                simulatedGroup, newApp(member, "reader"), ClientOptions.DEFAULT.withOnlyMember(member), topic);
     }
 
     public void browseAt(int home, Topic topic, int partitionIndex) {
-        Browser.browse(stage, newApp(home, "browser"), topic, partitionIndex);
+        SeekingApp.browse(simulatedGroup, newApp(home, "browser"), topic, partitionIndex);
     }
 
-    Founders.App newApp(int home, String kind) {
-        return stage.founders().app(home, kind + "-" + group(0).names++);
+    SimulatedMembers.App newApp(int home, String kind) {
+        return simulatedGroup.founders().app(home, kind + "-" + group(0).names++);
     }
 
-    private <A extends App> A enrolled(A app) {
+    private <A extends SimulatedApp> A enrolled(A app) {
         apps.add(app);
         return app;
     }
@@ -226,7 +231,7 @@ public final class SimulatedExchange {
                 reaches(() -> unfinished.get().isEmpty(), PATIENCE_MICROS),
                 () -> unfinished.get().orElseThrow()
                         + machines().stream()
-                                .map(machine -> "\n  " + machine.status())
+                                .map(simulatedMachine -> "\n  " + simulatedMachine.status())
                                 .collect(Collectors.joining()));
     }
 
@@ -237,54 +242,56 @@ public final class SimulatedExchange {
     public void runUntilAppsAreDone() {
         await(
                 Invariant.PROGRESS,
-                () -> apps.stream().flatMap(app -> app.unfinished().stream()).findFirst());
+                () -> apps.stream()
+                        .flatMap(simulatedApp -> simulatedApp.unfinished().stream())
+                        .findFirst());
     }
 
     /** Until each of these votes everywhere, and has on its disk all that anyone has certified. */
-    public void runUntilCaughtUp(List<Machine> members) {
+    public void runUntilCaughtUp(List<SimulatedMachine> members) {
         await(
                 Invariant.P1_NOTHING_IS_LOST,
                 () -> members.stream()
-                        .flatMap(machine -> lagOf(machine).stream())
+                        .flatMap(simulatedMachine -> lagOf(simulatedMachine).stream())
                         .findFirst());
         await(
                 Invariant.PROGRESS,
                 () -> members.stream()
-                        .filter(machine -> !machine.isVoting())
+                        .filter(simulatedMachine -> !simulatedMachine.isVoting())
                         .findFirst()
-                        .map(machine -> machine + " does not vote"));
+                        .map(simulatedMachine -> simulatedMachine + " does not vote"));
     }
 
-    private Optional<String> lagOf(Machine machine) {
-        return stage.chronicle().partitions().stream()
-                .filter(stage.auditor()::holds)
-                .filter(partition -> machine.height(partition)
-                        < stage.chronicle().log(partition).size())
+    private Optional<String> lagOf(SimulatedMachine simulatedMachine) {
+        return simulatedGroup.chronicle().partitions().stream()
+                .filter(simulatedGroup.auditor()::holds)
+                .filter(partition -> simulatedMachine.height(partition)
+                        < simulatedGroup.chronicle().log(partition).size())
                 .findFirst()
-                .map(partition ->
-                        machine + " stays at height " + machine.height(partition) + " of partition " + partition);
+                .map(partition -> simulatedMachine + " stays at height " + simulatedMachine.height(partition)
+                        + " of partition " + partition);
     }
 
     /** Until its scrub has been through all of its history, and has left no damage. */
-    public void runUntilMended(Machine machine) {
-        long rounds = machine.scrubRounds();
+    public void runUntilMended(SimulatedMachine simulatedMachine) {
+        long rounds = simulatedMachine.scrubRounds();
         await(
                 Invariant.ROT_IS_REPAIRED,
-                () -> machine.scrubRounds() >= rounds + 2 && !machine.knowsOfDamage()
+                () -> simulatedMachine.scrubRounds() >= rounds + 2 && !simulatedMachine.knowsOfDamage()
                         ? Optional.empty()
-                        : Optional.of(machine + " is not mended"));
+                        : Optional.of(simulatedMachine + " is not mended"));
     }
 
     /** Until every record that the topic has now is trimmed, as it must be if its retention is short. A liar may add more. */
     public void runUntilExpired(Topic topic) {
         Map<Integer, Long> endOffsets = IntStream.range(0, topic.partitionCount())
                 .mapToObj(topic::partitionId)
-                .collect(
-                        Collectors.toMap(partition -> partition, stage.auditor().apps()::endOffset));
+                .collect(Collectors.toMap(
+                        partition -> partition, simulatedGroup.auditor().apps()::endOffset));
         await(
                 Invariant.EXPIRED_DATA_GOES,
                 () -> endOffsets.entrySet().stream()
-                        .filter(end -> stage.chronicle().trimmedOffsets(end.getKey()) < end.getValue())
+                        .filter(end -> simulatedGroup.chronicle().trimmedOffsets(end.getKey()) < end.getValue())
                         .map(end -> "partition " + end.getKey() + " keeps records that have expired")
                         .findFirst());
     }
@@ -292,26 +299,28 @@ public final class SimulatedExchange {
     /** Until no honest member's history files are much larger than what is not trimmed. The journal has a fixed size. */
     public void runUntilSpaceIsFreed() {
         await(Invariant.EXPIRED_DATA_GOES, () -> {
-            Chronicle chronicle = stage.chronicle();
-            long allowedBytes = chronicle.partitions().stream()
-                    .filter(stage.auditor()::holds)
-                    .flatMap(partition -> chronicle.log(partition).stream().skip(chronicle.trimmedHeights(partition)))
+            MessageRecord messageRecord = simulatedGroup.chronicle();
+            long allowedBytes = messageRecord.partitions().stream()
+                    .filter(simulatedGroup.auditor()::holds)
+                    .flatMap(partition ->
+                            messageRecord.log(partition).stream().skip(messageRecord.trimmedHeights(partition)))
                     .mapToLong(batch -> 2L * (batch.sizeBytes() + PROOF_BYTES))
                     .sum();
             return honest().stream()
-                    .filter(machine -> machine.drives().bytesOfHistory() > allowedBytes + SPARE_BYTES)
+                    .filter(simulatedMachine -> simulatedMachine.drives().bytesOfHistory() > allowedBytes + SPARE_BYTES)
                     .findFirst()
-                    .map(machine -> machine + " keeps " + machine.drives().bytesOfHistory() + " bytes where "
-                            + allowedBytes + " would do");
+                    .map(simulatedMachine -> simulatedMachine + " keeps "
+                            + simulatedMachine.drives().bytesOfHistory() + " bytes where " + allowedBytes
+                            + " would do");
         });
     }
 
     /** The leader in the highest view that an honest member is in. */
     public int leaderOf(int partition) {
         long view = honest().stream()
-                .mapToLong(machine -> machine.views().getOrDefault(partition, 0L))
+                .mapToLong(simulatedMachine -> simulatedMachine.views().getOrDefault(partition, 0L))
                 .max()
                 .orElseThrow();
-        return Succession.leader(partition, view, stage.founders().size());
+        return LeaderSchedule.leader(partition, view, simulatedGroup.founders().size());
     }
 }

@@ -18,14 +18,14 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
-import org.tallystick.simulator.invariant.Violation;
+import org.tallystick.simulator.invariant.InvariantViolation;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.lie.Thieves;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.lie.RetiredKeyLies;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Dice;
-import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** One random run: a storm of faults and lies, then a calm in which everything must come right. */
@@ -37,7 +37,7 @@ public final class Simulation {
             long simulatedMicros,
             long fingerprint,
             Coverage coverage,
-            @Nullable Violation violation) {}
+            @Nullable InvariantViolation violation) {}
 
     // The costly kinds of run, as shares of all seeds.
     private static final double LONG_STORMS = 0.1;
@@ -48,13 +48,13 @@ public final class Simulation {
     private final Dice dice;
     private final SimulatedExchange exchange;
     private final List<SimulatedExchange> groups;
-    private final Founders founders;
-    private final Traffic traffic;
+    private final SimulatedMembers simulatedMembers;
+    private final RandomTraffic randomTraffic;
     private final boolean isStormLong;
-    private final @Nullable Politics politics;
+    private final @Nullable RandomGovernance randomGovernance;
 
     /** Null in the runs in which the roster stays as it is. */
-    private final @Nullable Reseating reseating;
+    private final @Nullable RandomRosterChanges randomRosterChanges;
 
     private Simulation(World world, int groupCount, boolean hasPolitics, boolean changesRoster) {
         this.world = world;
@@ -67,10 +67,10 @@ public final class Simulation {
                 groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
         groups = exchange.groups();
-        founders = exchange.stage().founders();
-        traffic = new Traffic(exchange);
-        politics = hasPolitics ? new Politics(exchange) : null;
-        reseating = changesRoster ? new Reseating(exchange, !hasPolitics) : null;
+        simulatedMembers = exchange.stage().founders();
+        randomTraffic = new RandomTraffic(exchange);
+        randomGovernance = hasPolitics ? new RandomGovernance(exchange) : null;
+        randomRosterChanges = changesRoster ? new RandomRosterChanges(exchange, !hasPolitics) : null;
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
@@ -82,24 +82,29 @@ public final class Simulation {
         return run(seed, groups, false, trace);
     }
 
-    /** With {@link Politics}, rights and retention change during the storm. */
+    /** With {@link RandomGovernance}, rights and retention change during the storm. */
     public static Outcome run(long seed, int groups, boolean hasPolitics, @Nullable Consumer<String> trace) {
         return run(seed, groups, hasPolitics, false, trace);
     }
 
-    /** With {@link Reseating}, keys and machines change too, and the liars get the retired keys. */
+    /** With {@link RandomRosterChanges}, keys and machines change too, and the liars get the retired keys. */
     public static Outcome run(
             long seed, int groups, boolean hasPolitics, boolean changesRoster, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
         var simulation = new Simulation(world, groups, hasPolitics, changesRoster);
-        Violation violation = null;
+        InvariantViolation invariantViolation = null;
         try {
             simulation.run();
-        } catch (Violation e) {
-            violation = e;
+        } catch (InvariantViolation e) {
+            invariantViolation = e;
         }
         return new Outcome(
-                seed, simulation.founders.size(), world.nowMicros(), world.fingerprint(), world.coverage(), violation);
+                seed,
+                simulation.simulatedMembers.size(),
+                world.nowMicros(),
+                world.fingerprint(),
+                world.coverage(),
+                invariantViolation);
     }
 
     /**
@@ -122,17 +127,17 @@ public final class Simulation {
         groups.forEach(group ->
                 group.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND)));
         recruitLiars();
-        List<MemoryWatch> memory = groups.stream().map(MemoryWatch::new).toList();
+        List<MemoryAudit> memory = groups.stream().map(MemoryAudit::new).toList();
         groups.forEach(SimulatedExchange::startAll);
-        groups.forEach(_ -> traffic.addTopic());
+        groups.forEach(_ -> randomTraffic.addTopic());
         if (!isStormLong && dice.chance(BULK)) {
-            traffic.addBulk();
+            randomTraffic.addBulk();
         }
-        withPolitics(Politics::addTopic);
+        withPolitics(RandomGovernance::addTopic);
         if (dice.chance(0.85)) {
-            exchange.runUntil(traffic::hasAllTopics);
-            if (reseating != null && dice.nextBoolean()) {
-                retireManyKeys(reseating);
+            exchange.runUntil(randomTraffic::hasAllTopics);
+            if (randomRosterChanges != null && dice.nextBoolean()) {
+                retireManyKeys(randomRosterChanges);
             }
         }
         weatherTheStorm();
@@ -144,33 +149,35 @@ public final class Simulation {
             groups.forEach(this::leaveABareQuorum);
         }
         exchange.await(Invariant.PROGRESS, this::firstPending);
-        if (reseating != null) {
-            exchange.runUntil(reseating::isComplete);
+        if (randomRosterChanges != null) {
+            exchange.runUntil(randomRosterChanges::isComplete);
         }
         if (dice.chance(0.3)) {
             carryOnAsUsual();
         }
-        traffic.publishEverywhere();
-        withPolitics(Politics::publish);
+        randomTraffic.publishEverywhere();
+        withPolitics(RandomGovernance::publish);
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
-        if (reseating != null) {
-            exchange.runUntil(reseating::isDoneEverywhere);
+        if (randomRosterChanges != null) {
+            exchange.runUntil(randomRosterChanges::isDoneEverywhere);
         }
         world.record(Milestone.PROGRESS_RESUMED, "calm");
-        memory.forEach(MemoryWatch::awaitRelease);
+        memory.forEach(MemoryAudit::awaitRelease);
         if (dice.chance(0.3)) {
-            traffic.topics().stream()
+            randomTraffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
                     .forEach(exchange::runUntilExpired);
             groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
         }
-        List<Machine> rotten =
-                honestMachines().filter(machine -> machine.drives().isRotten()).toList();
+        List<SimulatedMachine> rotten = honestMachines()
+                .filter(simulatedMachine -> simulatedMachine.drives().isRotten())
+                .toList();
         rotten.forEach(exchange::runUntilMended);
-        SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().groupOf(0));
-        List<Machine> mended =
+        SimulatedExchange hosts =
+                exchange.group(randomTraffic.topics().getFirst().groupOf(0));
+        List<SimulatedMachine> mended =
                 rotten.stream().filter(hosts.machines()::contains).toList();
         if (!mended.isEmpty() || dice.chance(0.3)) {
             readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
@@ -179,40 +186,40 @@ public final class Simulation {
 
     /** All that the storm has left undone has one deadline. */
     private Optional<String> firstPending() {
-        if (!traffic.hasAllTopics() || (politics != null && !politics.isSettled())) {
+        if (!randomTraffic.hasAllTopics() || (randomGovernance != null && !randomGovernance.isSettled())) {
             return Optional.of("a topic or motion is not decided");
         }
         return exchange.apps().stream()
-                .flatMap(app -> app.unfinished().stream())
+                .flatMap(simulatedApp -> simulatedApp.unfinished().stream())
                 .findFirst();
     }
 
     /** Gives the liars time, and batches, to work on with no accident to blame. */
     private void carryOnAsUsual() {
         long untilMicros = world.nowMicros() + dice.anyScale(8 * World.SECOND, 20 * World.SECOND);
-        world.repeat(World.SECOND / 2, () -> world.nowMicros() < untilMicros, traffic::burst);
+        world.repeat(World.SECOND / 2, () -> world.nowMicros() < untilMicros, randomTraffic::burst);
         exchange.runFor(untilMicros - world.nowMicros());
     }
 
-    private void withPolitics(Consumer<Politics> step) {
-        if (politics != null) {
-            step.accept(politics);
+    private void withPolitics(Consumer<RandomGovernance> step) {
+        if (randomGovernance != null) {
+            step.accept(randomGovernance);
         }
     }
 
     /** So many that the liars will have a quorum of the first epoch, and that the first certificates need anchors. */
-    private void retireManyKeys(Reseating members) {
-        for (int left = dice.nextInt(founders.maxFaulty() + 1, founders.size() + 1); left > 0; left--) {
-            traffic.burst();
+    private void retireManyKeys(RandomRosterChanges members) {
+        for (int left = dice.nextInt(simulatedMembers.maxFaulty() + 1, simulatedMembers.size() + 1); left > 0; left--) {
+            randomTraffic.burst();
             members.changeAny(_ -> {});
             exchange.runUntil(members::isComplete);
         }
     }
 
-    private void changeRosterDuring(List<Storm> storms, Reseating members) {
+    private void changeRosterDuring(List<RandomFaults> storms, RandomRosterChanges members) {
         world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
             if (members.isComplete()) {
-                traffic.burst();
+                randomTraffic.burst();
                 members.changeAny(change -> change.nodes().stream()
                         .filter(_ -> dice.chance(0.3))
                         .forEach(node -> storms.get(node.group())
@@ -221,14 +228,15 @@ public final class Simulation {
         });
     }
 
-    private Stream<Machine> honestMachines() {
+    private Stream<SimulatedMachine> honestMachines() {
         return groups.stream().flatMap(group -> group.honest().stream());
     }
 
     private void recruitLiars() {
-        int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
+        int liars = dice.oneOf(List.of(
+                0, 1, simulatedMembers.maxFaulty(), simulatedMembers.maxFaulty(), simulatedMembers.maxFaulty()));
         List<Lie> usual = Stream.of(Lie.values())
-                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && lie != Lie.FLOOD && !Thieves.LIES.contains(lie))
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && lie != Lie.FLOOD && !RetiredKeyLies.LIES.contains(lie))
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
@@ -239,9 +247,9 @@ public final class Simulation {
         double twinChance = dice.chance(0.25) ? 0.8 : 0;
         // The first topic's first partition is the busiest, and member 1 leads it.
         var order = new LinkedHashSet<>(dice.someOf(List.of(1), 0.5));
-        order.addAll(dice.shuffled(founders.members()));
-        if (reseating != null) {
-            lies.addAll(dice.someOf(Thieves.LIES, 0.7));
+        order.addAll(dice.shuffled(simulatedMembers.members()));
+        if (randomRosterChanges != null) {
+            lies.addAll(dice.someOf(RetiredKeyLies.LIES, 0.7));
         }
         for (int member : List.copyOf(order).subList(0, liars)) {
             if (dice.chance(twinChance)) {
@@ -262,31 +270,32 @@ public final class Simulation {
         long durationMicros = isStormLong
                 ? dice.anyScale(60 * World.SECOND, 240 * World.SECOND)
                 : dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
-        List<Storm> storms =
-                groups.stream().map(group -> new Storm(group, traffic)).toList();
-        Storm storm = storms.getFirst();
+        List<RandomFaults> storms = groups.stream()
+                .map(group -> new RandomFaults(group, randomTraffic))
+                .toList();
+        RandomFaults randomFaults = storms.getFirst();
         setLying(true);
         pickSides();
         world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), () -> true, this::pickSides);
         separateTwins();
-        traffic.flow(durationMicros, storm::isRaging);
-        withPolitics(members -> members.flow(durationMicros, storm::isRaging));
-        var stormy = new ArrayList<StandingWatch>();
+        randomTraffic.flow(durationMicros, randomFaults::isRaging);
+        withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
+        var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
-            var watch = new StandingWatch(groups.get(group));
-            if (storms.get(group).begin(isStormLong) || reseating != null) {
+            var watch = new StandingAudit(groups.get(group));
+            if (storms.get(group).begin(isStormLong) || randomRosterChanges != null) {
                 stormy.add(watch);
             } else {
                 watch.begin();
             }
         }
-        if (reseating != null) {
-            changeRosterDuring(storms, reseating);
+        if (randomRosterChanges != null) {
+            changeRosterDuring(storms, randomRosterChanges);
         }
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);
-        storms.forEach(Storm::end);
-        stormy.forEach(StandingWatch::begin);
+        storms.forEach(RandomFaults::end);
+        stormy.forEach(StandingAudit::begin);
         separateTwins();
     }
 
@@ -297,36 +306,39 @@ public final class Simulation {
     /** Chooses the liars' victims, and which of each pair of twins each other machine deals with. */
     private void pickSides() {
         List<Integer> honest = dice.shuffled(exchange.stage().auditor().cast().honest());
-        List<Integer> victims =
-                honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
+        List<Integer> victims = honest.subList(
+                0, dice.nextBoolean() ? simulatedMembers.maxFaulty() : dice.nextInt(1, honest.size() + 1));
         groups.forEach(group -> group.conspiracy().targets(victims));
         world.trace("liars", () -> "target " + victims);
     }
 
     /** Victims deal with the second twins, and the rest with the first. */
-    private boolean separatesTwins(Machine from, Machine to, PeerMessage message) {
+    private boolean separatesTwins(SimulatedMachine from, SimulatedMachine to, PeerMessage message) {
         return exchange.conspiracy().isLying()
                 ? (hasTwin(from) || hasTwin(to)) && isOnSecondSide(from) != isOnSecondSide(to)
                 : isSecondTwin(from) || isSecondTwin(to);
     }
 
-    private boolean isSecondTwin(Machine machine) {
-        return !exchange.group(machine.group()).member(machine.member()).equals(machine);
+    private boolean isSecondTwin(SimulatedMachine simulatedMachine) {
+        return !exchange.group(simulatedMachine.group())
+                .member(simulatedMachine.member())
+                .equals(simulatedMachine);
     }
 
-    private boolean hasTwin(Machine machine) {
-        List<Machine> all = exchange.machines();
-        return all.subList(founders.size(), all.size()).stream().anyMatch(twin -> twin.member() == machine.member());
+    private boolean hasTwin(SimulatedMachine simulatedMachine) {
+        List<SimulatedMachine> all = exchange.machines();
+        return all.subList(simulatedMembers.size(), all.size()).stream()
+                .anyMatch(twin -> twin.member() == simulatedMachine.member());
     }
 
-    private boolean isOnSecondSide(Machine machine) {
-        return isSecondTwin(machine) || exchange.conspiracy().isVictim(machine.member());
+    private boolean isOnSecondSide(SimulatedMachine simulatedMachine) {
+        return isSecondTwin(simulatedMachine) || exchange.conspiracy().isVictim(simulatedMachine.member());
     }
 
     private void noteRecoveries() {
-        for (Machine machine : honestMachines().toList()) {
-            if (machine.drives().isDamaged() && machine.isVoting()) {
-                machine.drives().markRecovered();
+        for (SimulatedMachine simulatedMachine : honestMachines().toList()) {
+            if (simulatedMachine.drives().isDamaged() && simulatedMachine.isVoting()) {
+                simulatedMachine.drives().markRecovered();
             }
         }
     }
@@ -338,9 +350,10 @@ public final class Simulation {
     private boolean awaitAQuorumOfHonestVoters() {
         BooleanSupplier hasQuorum = () -> groups.stream()
                 .allMatch(group -> group.honest().stream()
-                                .filter(machine -> !machine.drives().hasLostVotes())
+                                .filter(simulatedMachine ->
+                                        !simulatedMachine.drives().hasLostVotes())
                                 .count()
-                        >= founders.quorum());
+                        >= simulatedMembers.quorum());
         if (hasQuorum.getAsBoolean()) {
             return true;
         }
@@ -353,27 +366,28 @@ public final class Simulation {
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */
     private void leaveABareQuorum(SimulatedExchange group) {
-        List<Machine> sound = dice.shuffled(group.honest()).stream()
-                .filter(machine -> !machine.drives().isImpaired())
+        List<SimulatedMachine> sound = dice.shuffled(group.honest()).stream()
+                .filter(simulatedMachine -> !simulatedMachine.drives().isImpaired())
                 .toList();
-        if (group.honest().stream().noneMatch(machine -> machine.drives().mayNeedAWitness())) {
-            sound.stream().skip(founders.quorum()).forEach(Machine::cutPower);
+        if (group.honest().stream()
+                .noneMatch(simulatedMachine -> simulatedMachine.drives().mayNeedAWitness())) {
+            sound.stream().skip(simulatedMembers.quorum()).forEach(SimulatedMachine::cutPower);
         }
     }
 
-    private void readFromOneMemberAlone(Machine alone) {
+    private void readFromOneMemberAlone(SimulatedMachine alone) {
         exchange.group(alone.group()).machines().stream()
-                .filter(machine -> !machine.equals(alone))
-                .forEach(Machine::cutPower);
+                .filter(simulatedMachine -> !simulatedMachine.equals(alone))
+                .forEach(SimulatedMachine::cutPower);
         if (dice.nextBoolean()) {
             alone.cutPower();
             alone.start();
         }
-        Publication hopeless = traffic.publishOne();
+        Publication hopeless = randomTraffic.publishOne();
         Invariant.P5_READABLE_WHEN_CUT_OFF.require(
                 exchange.reaches(() -> alone.is(Standing.CUT_OFF), SimulatedExchange.PATIENCE_MICROS),
                 () -> alone + " does not say that it is cut off");
-        Topic topic = traffic.topics().getFirst();
+        Topic topic = randomTraffic.topics().getFirst();
         SubscriberApp reader = exchange.readerOfOnly(alone.member(), topic);
         BooleanSupplier hasReadAll = () -> IntStream.range(0, topic.partitionCount())
                 .allMatch(index -> reader.nextOffset(index) >= endOffsetAt(alone, topic.partitionId(index)));
@@ -385,8 +399,8 @@ public final class Simulation {
                 !hopeless.isAcknowledged(), () -> alone + " alone acknowledged a message");
     }
 
-    private long endOffsetAt(Machine machine, int partition) {
-        int height = (int) machine.height(partition);
+    private long endOffsetAt(SimulatedMachine simulatedMachine, int partition) {
+        int height = (int) simulatedMachine.height(partition);
         return height == 0
                 ? 0
                 : exchange.stage()

@@ -8,21 +8,22 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Drives;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.world.Fault;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedStorage;
+import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Milestone;
 
-class DiskTroubleTest extends Story {
+class DiskTroubleTest extends SevenMemberStory {
     @Test
     void allSevenRestartUnaidedAfterPowerCutsInMidWrite() {
         for (int cut = 0; cut < 10; cut++) {
-            exchange.machines().forEach(machine -> machine.drives().failSoon(Fault.POWER_LOSS));
+            exchange.machines()
+                    .forEach(simulatedMachine -> simulatedMachine.drives().failSoon(Accident.POWER_LOSS));
             publish("release " + cut);
             exchange.runFor(SECOND);
             exchange.cutPowerEverywhere();
@@ -30,7 +31,7 @@ class DiskTroubleTest extends Story {
             exchange.runUntilAppsAreDone();
         }
 
-        assertHappened(Fault.TORN_WRITE);
+        assertHappened(Accident.TORN_WRITE);
         assertThat(exchange.count(Milestone.AMNESIA_FOUND)).isZero();
         assertThat(readAt(INSURER)).hasSize(10);
     }
@@ -39,7 +40,7 @@ class DiskTroubleTest extends Story {
     void aWipedMemberDoesNotVoteUntilFiveOthersHaveLetItRejoin() {
         publishAndWait("first");
         exchange.runFor(SECOND);
-        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(SimulatedMachine::cutPower);
         assertThat(member(EAST_BANK).drives().wipe()).isTrue();
         List<Statement.Vote> votes = statementsOf(EAST_BANK, Statement.Vote.class);
 
@@ -63,7 +64,7 @@ class DiskTroubleTest extends Story {
         liar(INSURER, Lie.COUNTER_HIDDEN);
         publishAndWait("first");
         exchange.runFor(SECOND);
-        Drives.Backup backup = member(EAST_BANK).drives().backUp();
+        SimulatedStorage.Backup backup = member(EAST_BANK).drives().backUp();
         Runnable lift = exchange.network()
                 .block((from, to, _) -> from.member() == EAST_BANK && to.isHonest() && to.member() != SOUTH_PORT);
         publishAndWait("second");
@@ -83,7 +84,7 @@ class DiskTroubleTest extends Story {
     void aWipedLeaderRejoinsThoughTheOthersDisagreeOnItsSuccessor() {
         publishAndWait("first");
         exchange.runFor(SECOND);
-        int successor = Succession.leader(RELEASES, 1, 7);
+        int successor = LeaderSchedule.leader(RELEASES, 1, 7);
         liar(successor, Lie.SILENCE);
         victimsAre(EAST_BANK, WEST_BANK);
         exchange.network().block((from, _, message) -> from.member() == successor && message instanceof Envelope);
@@ -102,7 +103,7 @@ class DiskTroubleTest extends Story {
     void aMemberThatSaysItHasRejoinedStillHasAfterAPowerCut() {
         publishAndWait("first");
         exchange.runFor(SECOND);
-        Machine wiped = member(EAST_BANK);
+        SimulatedMachine wiped = member(EAST_BANK);
         wiped.cutPower();
         assertThat(wiped.drives().wipe()).isTrue();
         wiped.drives().setSyncTime(SECOND / 5);
@@ -111,7 +112,7 @@ class DiskTroubleTest extends Story {
         assertHappened(Milestone.AMNESIA_FOUND);
 
         // Too few are left to let it rejoin once more, and they need its vote.
-        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(SimulatedMachine::cutPower);
         wiped.start();
 
         assertThat(publishAndWait("second").receipt().signers()).contains(EAST_BANK);
@@ -128,7 +129,7 @@ class DiskTroubleTest extends Story {
         // Nobody can tell it that it has voted since, so it must see that for itself.
         Runnable lift = exchange.network().isolate(members(EAST_BANK));
         member(EAST_BANK).start();
-        assertHappened(Fault.BIT_ROT, Milestone.AMNESIA_FOUND);
+        assertHappened(Accident.BIT_ROT, Milestone.AMNESIA_FOUND);
 
         lift.run();
         exchange.runUntilCaughtUp(members(EAST_BANK));
@@ -153,7 +154,7 @@ class DiskTroubleTest extends Story {
     /** Found by random seeds. */
     @Test
     void theScrubMendsARottenDirectoryBeforeALostIndexNeedsIt() {
-        Machine bank = member(EAST_BANK);
+        SimulatedMachine bank = member(EAST_BANK);
         int published = 0;
         for (; bank.drives().bytesOfHistory() == 0; published++) {
             desk.publish(releases, 0, "release " + published, 8_000);
@@ -166,7 +167,7 @@ class DiskTroubleTest extends Story {
         bank.drives().loseIndex();
         bank.start();
 
-        assertHappened(Fault.BIT_ROT);
+        assertHappened(Accident.BIT_ROT);
         SubscriberApp reader = exchange.readerOfOnly(EAST_BANK, releases);
         exchange.runUntil(() -> reader.unfinished().isEmpty());
         assertThat(reader.texts()).hasSize(published);
@@ -176,11 +177,11 @@ class DiskTroubleTest extends Story {
     void aFailedSyncStopsTheNodeBeforeItVotes() {
         exchange.runFor(SECOND);
         List<Statement.Vote> votes = statementsOf(EAST_BANK, Statement.Vote.class);
-        member(EAST_BANK).drives().failSoon(Fault.FAILED_SYNC);
+        member(EAST_BANK).drives().failSoon(Accident.FAILED_SYNC);
 
         publishAndWait("release");
 
-        assertHappened(Fault.FAILED_SYNC);
+        assertHappened(Accident.FAILED_SYNC);
         assertThat(member(EAST_BANK).isRunning()).isFalse();
         assertThat(votes).isEmpty();
     }

@@ -22,9 +22,9 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.machine.Conduct;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.Behaviour;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** A liar in group 1 has all the node keys of group 0. That must not let it write the topics of group 1. */
@@ -48,7 +48,7 @@ class ForeignCertificateTest {
 
     @Test
     void aSubscriberRejectsIt() {
-        hosts.member(LIAR).setConduct(new Conduct() {
+        hosts.member(LIAR).setConduct(new Behaviour() {
             @Override
             public List<ToClient> tell(ToClient answer) {
                 return List.of(
@@ -68,7 +68,7 @@ class ForeignCertificateTest {
 
     @Test
     void aReplicaThatIsCatchingUpRejectsIt() {
-        hosts.member(LIAR).setConduct(new Conduct() {
+        hosts.member(LIAR).setConduct(new Behaviour() {
             @Override
             public List<PeerMessage> say(int peer, PeerMessage message) {
                 return List.of(
@@ -103,16 +103,20 @@ class ForeignCertificateTest {
             return real;
         }
         forgeries++;
-        Founders founders = exchange.stage().founders();
+        SimulatedMembers simulatedMembers = exchange.stage().founders();
         Batch model = real.first();
-        ChainHead genesis = ChainHead.genesis(founders.roster().exchange(), real.partition());
+        ChainHead genesis = ChainHead.genesis(simulatedMembers.roster().exchange(), real.partition());
         Batch batch = Batch.after(
                 genesis, 0, 0, model.header().timeMillis() + 1, model.header().governanceHeight(), model.slices());
         var bundle = new Bundle(List.of(Leaf.of(0, batch)));
         List<Statement> vote = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
-        List<SignedVote> votes = founders.members().stream()
+        List<SignedVote> votes = simulatedMembers.members().stream()
                 .map(member -> Envelope.sign(
-                        founders.roster(), 0, member, founders.nodeKeys(member).signing(), vote))
+                        simulatedMembers.roster(),
+                        0,
+                        member,
+                        simulatedMembers.nodeKeys(member).signing(),
+                        vote))
                 .map(envelope -> new SignedVote(LeafSet.ALL, envelope.endorsementOf(0)))
                 .toList();
         return new CertifiedRange(

@@ -14,9 +14,9 @@ import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 
-class FullDisksTest extends Story {
+class FullDisksTest extends SevenMemberStory {
     private static final long ROOMY_BELOW_BYTES = 150_000;
 
     /** The two members that are down include the leader of the governance log, so each of the five full disks must vote. */
@@ -31,8 +31,8 @@ class FullDisksTest extends Story {
         exchange.runUntilAppsAreDone();
         exchange.runUntilCaughtUp(exchange.machines());
         assertThat(exchange.machines()).allMatch(FullDisksTest::isFull);
-        exchange.machines().forEach(machine -> machine.setDiskSpace(full));
-        members(CUSTOMS, INSURER).forEach(Machine::cutPower);
+        exchange.machines().forEach(simulatedMachine -> simulatedMachine.setDiskSpace(full));
+        members(CUSTOMS, INSURER).forEach(SimulatedMachine::cutPower);
         Publication waiting = publish("release");
         exchange.runFor(10 * SECOND);
         assertThat(waiting.isAcknowledged()).isFalse();
@@ -49,15 +49,15 @@ class FullDisksTest extends Story {
         for (int second = 0; second < 120 && !goal.getAsBoolean(); second++) {
             exchange.runFor(SECOND);
             exchange.machines().stream()
-                    .filter(machine -> !isFull(machine))
-                    .forEach(machine -> machine.setDiskSpace(DiskSpace.ENOUGH));
+                    .filter(simulatedMachine -> !isFull(simulatedMachine))
+                    .forEach(simulatedMachine -> simulatedMachine.setDiskSpace(DiskSpace.ENOUGH));
         }
         assertThat(goal.getAsBoolean())
                 .as("enacted and published within two minutes")
                 .isTrue();
     }
 
-    private static boolean isFull(Machine machine) {
-        return machine.drives().bytesOfHistory() >= ROOMY_BELOW_BYTES;
+    private static boolean isFull(SimulatedMachine simulatedMachine) {
+        return simulatedMachine.drives().bytesOfHistory() >= ROOMY_BELOW_BYTES;
     }
 }

@@ -13,11 +13,11 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
 /** Stopping on request. The times here are simulated, so they are the same on any machine. */
-class GracefulStopTest extends Story {
+class GracefulStopTest extends SevenMemberStory {
     private static final long MILLISECOND = SECOND / 1000;
     private static final long PROMPT_MICROS = 200 * MILLISECOND;
     private static final long GAP_MICROS = 40 * MILLISECOND;
@@ -62,13 +62,13 @@ class GracefulStopTest extends Story {
         trade(2 * SECOND);
         slowestMicros = 0;
 
-        for (Machine machine : exchange.machines()) {
-            machine.askToStop();
-            assertThat(tradeUntil(() -> !machine.isRunning())).isLessThan(2 * SECOND);
-            assertThat(ledBy(machine.member())).isZero();
+        for (SimulatedMachine simulatedMachine : exchange.machines()) {
+            simulatedMachine.askToStop();
+            assertThat(tradeUntil(() -> !simulatedMachine.isRunning())).isLessThan(2 * SECOND);
+            assertThat(ledBy(simulatedMachine.member())).isZero();
             trade(SECOND);
-            machine.start();
-            tradeUntil(machine::isVoting);
+            simulatedMachine.start();
+            tradeUntil(simulatedMachine::isVoting);
         }
 
         assertThat(slowestMicros).isLessThan(PROMPT_MICROS);
@@ -84,11 +84,11 @@ class GracefulStopTest extends Story {
         trade(2 * SECOND);
         slowestMicros = 0;
 
-        for (Machine machine : exchange.machines()) {
-            machine.kill();
+        for (SimulatedMachine simulatedMachine : exchange.machines()) {
+            simulatedMachine.kill();
             trade(SECOND);
-            machine.start();
-            tradeUntil(machine::isVoting);
+            simulatedMachine.start();
+            tradeUntil(simulatedMachine::isVoting);
         }
 
         assertThat(slowestMicros).isGreaterThan(PROMPT_MICROS);
@@ -99,8 +99,8 @@ class GracefulStopTest extends Story {
         trade(2 * SECOND);
         slowestMicros = 0;
 
-        members(NORTH_PORT, SOUTH_PORT).forEach(Machine::askToStop);
-        tradeUntil(() -> members(NORTH_PORT, SOUTH_PORT).stream().noneMatch(Machine::isRunning));
+        members(NORTH_PORT, SOUTH_PORT).forEach(SimulatedMachine::askToStop);
+        tradeUntil(() -> members(NORTH_PORT, SOUTH_PORT).stream().noneMatch(SimulatedMachine::isRunning));
 
         assertThat(ledBy(NORTH_PORT) + ledBy(SOUTH_PORT)).isZero();
         trade(2 * SECOND);
@@ -109,10 +109,10 @@ class GracefulStopTest extends Story {
 
     @Test
     void whenAllStopTogetherNoneWaitsOrChangesAView() {
-        exchange.machines().forEach(Machine::askToStop);
+        exchange.machines().forEach(SimulatedMachine::askToStop);
         exchange.runFor(500 * MILLISECOND);
 
-        assertThat(exchange.machines()).noneMatch(Machine::isRunning);
+        assertThat(exchange.machines()).noneMatch(SimulatedMachine::isRunning);
         assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
     }
 

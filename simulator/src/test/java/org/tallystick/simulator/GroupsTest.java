@@ -17,7 +17,7 @@ import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -105,7 +105,7 @@ class GroupsTest {
         Topic known = create();
         create(GROUPS - 1);
         leaf.runUntilCaughtUp(leaf.machines());
-        Machine informed = leaf.member(0);
+        SimulatedMachine informed = leaf.member(0);
         Runnable lift =
                 leaf.network().block((_, to, message) -> message instanceof HistoryReply && !to.equals(informed));
         Topic unknown = create();
@@ -123,7 +123,7 @@ class GroupsTest {
     void aStreamOfNewTopicsDoesNotStopAGroupWithSlowDisks() {
         Topic topic = create();
         PublisherApp publisher = publishAndRead(topic);
-        leaf.machines().forEach(machine -> machine.drives().setSyncTime(300 * World.MILLISECOND));
+        leaf.machines().forEach(simulatedMachine -> simulatedMachine.drives().setSyncTime(300 * World.MILLISECOND));
         createTenASecondFor(13);
 
         Publication late = publisher.publish(topic, 0, "late", 0);
@@ -140,7 +140,7 @@ class GroupsTest {
         exchange.group(1).cutPowerEverywhere();
 
         // Not the leader, whose absence would change the view anyway.
-        Machine wiped = leaf.member((leaf.leaderOf(topic.partitionId(0)) + 1) % 4);
+        SimulatedMachine wiped = leaf.member((leaf.leaderOf(topic.partitionId(0)) + 1) % 4);
         Long viewBefore = wiped.views().get(topic.partitionId(0));
         wiped.cutPower();
         assertThat(wiped.drives().wipe()).isTrue();

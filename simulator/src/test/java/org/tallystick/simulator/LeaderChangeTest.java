@@ -15,15 +15,15 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
 
-class LeaderChangeTest extends Story {
-    private static final int NEXT_LEADER = Succession.leader(RELEASES, 1, 7);
+class LeaderChangeTest extends SevenMemberStory {
+    private static final int NEXT_LEADER = LeaderSchedule.leader(RELEASES, 1, 7);
 
     /** The first case is the short new lock: had it been prepared, it would outrank the longer one. */
     @ParameterizedTest
@@ -135,7 +135,7 @@ class LeaderChangeTest extends Story {
         exchange.runUntil(() -> !asks.isEmpty());
         // Stands in for three members that have heard a Rejoin while they thought the leader unfit.
         members(SOUTH_PORT, EAST_BANK, WEST_BANK)
-                .forEach(machine -> say(machine, new Statement.AskView(RELEASES, 1, false)));
+                .forEach(simulatedMachine -> say(simulatedMachine, new Statement.AskView(RELEASES, 1, false)));
         exchange.runFor(SECOND / 2);
         lift.run();
 
@@ -143,15 +143,15 @@ class LeaderChangeTest extends Story {
         exchange.runUntil(second::isAcknowledged);
     }
 
-    private void say(Machine machine, Statement statement) {
-        Founders founders = exchange.stage().founders();
+    private void say(SimulatedMachine simulatedMachine, Statement statement) {
+        SimulatedMembers simulatedMembers = exchange.stage().founders();
         Envelope envelope = Envelope.sign(
-                founders.roster(),
+                simulatedMembers.roster(),
                 0,
-                machine.member(),
-                founders.nodeKeys(machine.member()).signing(),
+                simulatedMachine.member(),
+                simulatedMembers.nodeKeys(simulatedMachine.member()).signing(),
                 List.of(statement));
-        exchange.network().send(machine, List.of(NORTH_PORT), envelope.encode());
+        exchange.network().send(simulatedMachine, List.of(NORTH_PORT), envelope.encode());
     }
 
     @Test
@@ -166,7 +166,7 @@ class LeaderChangeTest extends Story {
         lift.run();
         exchange.runUntilCaughtUp(exchange.machines());
         exchange.runFor(5 * SECOND);
-        members(EAST_BANK, WEST_BANK).forEach(Machine::cutPower);
+        members(EAST_BANK, WEST_BANK).forEach(SimulatedMachine::cutPower);
 
         assertThat(publishAndWait("second").receipt().signers()).contains(CUSTOMS);
         assertThat(member(CUSTOMS).views()).containsEntry(RELEASES, 0L);
@@ -204,7 +204,7 @@ class LeaderChangeTest extends Story {
                 .allSatisfy((_, count) -> assertThat(count).isEqualTo(10));
         assertThat(signed.stream()
                         .filter(envelope ->
-                                envelope.statements().stream().anyMatch(Statement.Report.class::isInstance)))
+                                envelope.statements().stream().anyMatch(Statement.ViewChange.class::isInstance)))
                 .hasSizeBetween(1, its.size() / 4);
 
         member(NORTH_PORT).start();
@@ -215,13 +215,13 @@ class LeaderChangeTest extends Story {
 
     @Test
     void aDeadSuccessorIsSkipped() {
-        members(NORTH_PORT, NEXT_LEADER).forEach(Machine::cutPower);
+        members(NORTH_PORT, NEXT_LEADER).forEach(SimulatedMachine::cutPower);
         exchange.runFor(2 * SECOND);
-        List<Statement.Report> reports = statementsOf(CUSTOMS, Statement.Report.class);
+        List<Statement.ViewChange> reports = statementsOf(CUSTOMS, Statement.ViewChange.class);
 
         publishAndWait("release");
 
-        assertThat(reports).extracting(Statement.Report::view).containsExactly(2L);
+        assertThat(reports).extracting(Statement.ViewChange::view).containsExactly(2L);
     }
 
     @Test

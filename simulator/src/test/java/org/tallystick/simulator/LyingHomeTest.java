@@ -14,10 +14,10 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
-class LyingHomeTest extends Story {
+class LyingHomeTest extends SevenMemberStory {
     @ParameterizedTest
     @EnumSource(
             names = {
@@ -72,8 +72,8 @@ class LyingHomeTest extends Story {
         publishAndWait("second");
         exchange.cutPowerEverywhere();
         exchange.machines().stream()
-                .filter(machine -> machine.member() != NORTH_PORT)
-                .forEach(Machine::start);
+                .filter(simulatedMachine -> simulatedMachine.member() != NORTH_PORT)
+                .forEach(SimulatedMachine::start);
         publishAndWait("third");
 
         desk.restart();
@@ -110,7 +110,7 @@ class LyingHomeTest extends Story {
     void withThreeMembersDownPublishesWaitAndReadsAreMarkedStale() {
         publishAndWait("first");
         exchange.runUntilCaughtUp(exchange.machines());
-        members(EAST_BANK, WEST_BANK, INSURER).forEach(Machine::cutPower);
+        members(EAST_BANK, WEST_BANK, INSURER).forEach(SimulatedMachine::cutPower);
 
         Publication second = publish("second");
         exchange.runFor(10 * SECOND);

@@ -13,10 +13,10 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
-class LyingLeaderTest extends Story {
+class LyingLeaderTest extends SevenMemberStory {
     @Test
     void aReleaseIsLoggedOnceEvenWhenTheLeaderTellsTwoStories() {
         liar(NORTH_PORT, Lie.TWO_PROPOSALS_FOR_ONE_SLOT);
@@ -51,7 +51,7 @@ class LyingLeaderTest extends Story {
 
     @Test
     void twinLeadersCannotForkTheLog() {
-        Machine twin = exchange.addTwinOf(NORTH_PORT);
+        SimulatedMachine twin = exchange.addTwinOf(NORTH_PORT);
         twin.start();
         exchange.runUntilCaughtUp(List.of(twin));
         publishAndWait("before");

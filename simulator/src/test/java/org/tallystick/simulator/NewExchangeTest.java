@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -17,7 +17,7 @@ class NewExchangeTest {
 
     @Test
     void aLeaderThatLosesItsDiskBetweenItsFirstProposalAndItsFirstVoteDoesNotProposeARival() {
-        Machine leader = exchange.member(0);
+        SimulatedMachine leader = exchange.member(0);
         var proposals = new ArrayList<Proposal>();
         exchange.network().tap((from, message) -> {
             if (from.equals(leader) && message instanceof Proposal proposal) {

@@ -6,21 +6,21 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.serving.DoorSizes;
+import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Spindle;
+import org.tallystick.simulator.machine.SharedDevice;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Milestone;
 
 /** Seven members on one disk that slows down. Traffic and doors are a few hundred times smaller than in life. */
-class OverloadTest extends Story {
+class OverloadTest extends SevenMemberStory {
     private static final int MESSAGES_PER_SECOND = 60;
     private static final long FAST = 1L << 40;
 
     private final Topic wide = topicOf("wide", 14);
-    private final Spindle disk = new Spindle(FAST);
+    private final SharedDevice disk = new SharedDevice(FAST);
     private final List<PublisherApp> desks = IntStream.range(0, 28)
             .mapToObj(i -> exchange.publisherAt(i % 7, true))
             .toList();
@@ -30,8 +30,9 @@ class OverloadTest extends Story {
     private int trades;
 
     OverloadTest() {
-        super(machine -> machine.setDoorSizes(new DoorSizes(6_000, 8_000, 4_000)));
-        exchange.machines().forEach(machine -> machine.drives().putOn(disk));
+        super(simulatedMachine -> simulatedMachine.setDoorSizes(new AdmissionSizes(6_000, 8_000, 4_000)));
+        exchange.machines()
+                .forEach(simulatedMachine -> simulatedMachine.drives().putOn(disk));
         trade(2);
         offeredBytesPerSecond = disk.bytesWritten() / 2;
         movesBefore = exchange.count(Milestone.CLIENT_CHANGED_MEMBER);

@@ -27,24 +27,24 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.invariant.SequenceModel;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Publisher IDs end, and give their rows back. The invariants see to it that nothing is logged twice or out of order. */
-class PublisherIdsTest extends Story {
+class PublisherIdsTest extends SevenMemberStory {
     private static final long MINUTE = 60 * SECOND;
     private static final PublisherOptions BRIEF = PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5));
 
-    private final Founders.App teller = exchange.newApp(EAST_BANK, "teller");
+    private final SimulatedMembers.App teller = exchange.newApp(EAST_BANK, "teller");
 
     @Test
     void twoProcessesOnTheDefaultsDoNotFenceEachOther() {
-        var first = new Sender(exchange, teller, PublisherOptions.DEFAULT);
-        var second = new Sender(exchange, teller, PublisherOptions.DEFAULT);
+        var first = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
+        var second = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
 
         for (int turn = 0; turn < 3; turn++) {
             first.send(releases, 0, "first " + turn).await();
@@ -60,7 +60,7 @@ class PublisherIdsTest extends Story {
         enact(new SetPublisherBudget(releases.name(), 64));
 
         for (int minute = 0; minute < 36; minute++) {
-            var job = new Sender(exchange, teller, PublisherOptions.DEFAULT);
+            var job = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
             assertThat(job.send(releases, 0, "run " + minute).await().failures).isEmpty();
             job.process.kill();
             exchange.runFor(MINUTE);
@@ -75,7 +75,7 @@ class PublisherIdsTest extends Story {
         victimsAre(EAST_BANK, CUSTOMS);
         liar(EAST_BANK, Lie.FALSE_REFUSAL, Lie.PROPOSAL_DRAGGED, Lie.REPLAYED_SLICE);
         liar(NORTH_PORT, Lie.REPLAYED_SLICE, Lie.PROPOSAL_DRAGGED, Lie.FALSE_REFUSAL);
-        var sender = new Sender(exchange, teller, BRIEF);
+        var testPublisher = new TestPublisher(exchange, teller, BRIEF);
 
         int sent = 0;
         for (int second = 0; second < 320; second++) {
@@ -88,45 +88,45 @@ class PublisherIdsTest extends Story {
                 default -> {}
             }
             for (int index = 0; index < trade.partitionCount(); index++) {
-                sender.send(trade, index, "trade " + sent++);
+                testPublisher.send(trade, index, "trade " + sent++);
             }
             exchange.runFor(SECOND);
         }
-        sender.await();
+        testPublisher.await();
 
-        assertThat(sender.receipts).hasSize(sent);
-        assertThat(idsOf(sender)).hasSize(3);
+        assertThat(testPublisher.receipts).hasSize(sent);
+        assertThat(idsOf(testPublisher)).hasSize(3);
         assertHappened(Lie.FALSE_REFUSAL, Lie.REPLAYED_SLICE);
     }
 
     @Test
     void afterAnOutageLongerThanItsLifeOnlyWhatIsProvenAbsentMovesToANewId() {
         liar(WEST_BANK, Lie.FALSE_FINAL_SEQUENCE);
-        var sender = new Sender(exchange, teller, BRIEF);
-        sender.send(releases, 0, "acknowledged").await();
+        var testPublisher = new TestPublisher(exchange, teller, BRIEF);
+        testPublisher.send(releases, 0, "acknowledged").await();
         long height = logOf(releases).size();
         var unheard = new ArrayList<ToClient>();
-        sender.process.loseAnswers(answer -> answer instanceof ToClient.Logged && unheard.add(answer));
-        sender.send(releases, 0, "logged, but not acknowledged");
+        testPublisher.process.loseAnswers(answer -> answer instanceof ToClient.Logged && unheard.add(answer));
+        testPublisher.send(releases, 0, "logged, but not acknowledged");
         exchange.runUntil(() -> logOf(releases).size() > height && !unheard.isEmpty());
         exchange.cutPowerEverywhere();
-        sender.send(releases, 0, "sent to nobody");
+        testPublisher.send(releases, 0, "sent to nobody");
         exchange.runFor(SECOND);
-        sender.send(releases, 0, "still queued");
+        testPublisher.send(releases, 0, "still queued");
 
         exchange.runFor(10 * MINUTE);
         exchange.startAll();
         // The first answer that it hears comes when even its row has gone.
-        sender.process.loseAnswers(
+        testPublisher.process.loseAnswers(
                 answer -> answer instanceof ToClient.Logged || answer instanceof ToClient.FinalSequence);
         runUntilNoRowIsLeft(releases);
-        sender.process.loseAnswers(_ -> false);
-        sender.await();
+        testPublisher.process.loseAnswers(_ -> false);
+        testPublisher.await();
 
-        assertThat(sender.receipts.keySet())
+        assertThat(testPublisher.receipts.keySet())
                 .containsExactly("acknowledged", "logged, but not acknowledged", "sent to nobody", "still queued");
         List<PublisherId> ids =
-                sender.receipts.values().stream().map(Receipt::publisher).toList();
+                testPublisher.receipts.values().stream().map(Receipt::publisher).toList();
         assertThat(ids).containsExactly(ids.get(0), ids.get(0), ids.get(2), ids.get(2));
         assertThat(ids.get(2)).isNotEqualTo(ids.get(0));
         assertHappened(Lie.FALSE_FINAL_SEQUENCE);
@@ -134,19 +134,19 @@ class PublisherIdsTest extends Story {
 
     @Test
     void withoutAProofTheOutcomeStaysUnknownAndLaterMessagesGoOn() {
-        var sender = new Sender(exchange, teller, BRIEF);
+        var testPublisher = new TestPublisher(exchange, teller, BRIEF);
         Runnable mend = exchange.network().block((_, _, message) -> message instanceof Proposal);
-        sender.send(releases, 0, "never logged");
+        testPublisher.send(releases, 0, "never logged");
         exchange.runFor(SECOND);
         exchange.cutPowerEverywhere();
         mend.run();
-        sender.send(releases, 0, "later");
+        testPublisher.send(releases, 0, "later");
         exchange.runFor(7 * MINUTE);
 
         exchange.startAll();
-        exchange.reaches(sender::isDone, 5 * MINUTE);
+        exchange.reaches(testPublisher::isDone, 5 * MINUTE);
 
-        assertThat(failureOf(sender, "never logged").failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(failureOf(testPublisher, "never logged").failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
         assertThat(readAt(CUSTOMS)).containsExactly("later");
     }
 
@@ -154,10 +154,13 @@ class PublisherIdsTest extends Story {
     void aFixedIdStillGetsItsReceiptsAfterItsExpiryAndProofThatTheRestIsNotLogged() {
         PublisherOptions fixed = PublisherOptions.DEFAULT.withId(7, nowMillis() + 30_000);
         Receipt original = receiptOf(
-                new Sender(exchange, teller, fixed).send(releases, 0, "in time").await(), "in time");
+                new TestPublisher(exchange, teller, fixed)
+                        .send(releases, 0, "in time")
+                        .await(),
+                "in time");
         runUntilNoRowIsLeft(releases);
 
-        Sender restarted = new Sender(exchange, teller, fixed)
+        TestPublisher restarted = new TestPublisher(exchange, teller, fixed)
                 .send(releases, 0, "in time", 0L)
                 .send(releases, 0, "too late", 1L)
                 .await();
@@ -168,23 +171,24 @@ class PublisherIdsTest extends Story {
 
     @Test
     void anIdThatExpiresTooFarAheadIsRefusedWithAdviceOnTheClock() {
-        var sender = new Sender(
+        var testPublisher = new TestPublisher(
                 exchange,
                 teller,
                 PublisherOptions.DEFAULT
                         .withId(7, nowMillis() + 2 * 3_600_000)
                         .withDeliveryTimeout(Duration.ofSeconds(20)));
 
-        assertThat(failureOf(sender.send(releases, 0, "early").await(), "early"))
+        assertThat(failureOf(testPublisher.send(releases, 0, "early").await(), "early"))
                 .hasMessageContaining("check this machine's clock");
         assertThat(logOf(releases)).isEmpty();
     }
 
     @Test
     void sequenceNumbersNeedAFixedId() {
-        Sender sender = new Sender(exchange, teller, PublisherOptions.DEFAULT).send(releases, 0, "numbered", 0L);
+        TestPublisher testPublisher =
+                new TestPublisher(exchange, teller, PublisherOptions.DEFAULT).send(releases, 0, "numbered", 0L);
 
-        assertThat(failureOf(sender.await(), "numbered").failure()).isEqualTo(Failure.NO_FIXED_ID);
+        assertThat(failureOf(testPublisher.await(), "numbered").failure()).isEqualTo(Failure.NO_FIXED_ID);
     }
 
     enum Ending {
@@ -201,7 +205,10 @@ class PublisherIdsTest extends Story {
         PublisherOptions options =
                 PublisherOptions.DEFAULT.withId(7, ending == Ending.EXPIRY ? nowMillis() + 20_000 : 0);
         Receipt original = receiptOf(
-                new Sender(exchange, teller, options).send(brief, 0, "once").await(), "once");
+                new TestPublisher(exchange, teller, options)
+                        .send(brief, 0, "once")
+                        .await(),
+                "once");
         String app = teller.credential().app().name();
         switch (ending) {
             case EXPIRY -> {}
@@ -215,7 +222,7 @@ class PublisherIdsTest extends Story {
         exchange.cutPowerEverywhere();
         exchange.startAll();
 
-        liar(Succession.leader(brief.partitionId(0), 0, 7), Lie.REPLAYED_SLICE);
+        liar(LeaderSchedule.leader(brief.partitionId(0), 0, 7), Lie.REPLAYED_SLICE);
         var replays = new ArrayList<Batch>();
         exchange.network().block((_, _, message) -> {
             if (message instanceof Proposal proposal) {
@@ -238,12 +245,12 @@ class PublisherIdsTest extends Story {
     @Test
     void aStolenAppLeavesRoomForItsMembersOthersAndRevokingItGivesItsRowsBack() {
         enact(new SetPublisherBudget(releases.name(), 6));
-        Founders.App stolen = exchange.newApp(EAST_BANK, "widget");
+        SimulatedMembers.App stolen = exchange.newApp(EAST_BANK, "widget");
 
         assertThat(IntStream.range(0, 3).mapToObj(id -> publishAs(stolen, id))).containsOnlyNulls();
         assertThat(publishAs(stolen, 3)).hasMessageContainingAll("within 2 minutes", "retire-publishers", "revoking");
         assertThat(IntStream.range(0, 3).mapToObj(id -> publishAs(teller, id))).containsOnlyNulls();
-        Founders.App third = exchange.newApp(EAST_BANK, "loans");
+        SimulatedMembers.App third = exchange.newApp(EAST_BANK, "loans");
         assertThat(publishAs(third, 0)).hasMessageContaining("budget");
         assertThat(publishAs(exchange.newApp(WEST_BANK, "rival"), 0)).isNull();
 
@@ -277,18 +284,18 @@ class PublisherIdsTest extends Story {
     @Test
     void aMemberThatLostItsDiskTakesUpATableFromWhichRowsHaveGone() {
         Topic brief = topicOf("brief", 1, new Retention(10_000, Retention.UNLIMITED));
-        new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000))
+        new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000))
                 .send(brief, 0, "old")
                 .await();
         desk.publish(brief, 0, "kept", 10);
         exchange.runUntilExpired(brief);
-        Machine absent = member(INSURER);
+        SimulatedMachine absent = member(INSURER);
         absent.cutPower();
         absent.drives().wipe();
         absent.start();
         exchange.runUntilCaughtUp(exchange.machines());
 
-        members(SOUTH_PORT, SHIPPING_LINE).forEach(Machine::cutPower);
+        members(SOUTH_PORT, SHIPPING_LINE).forEach(SimulatedMachine::cutPower);
 
         // Each checkpoint now needs its vote, so its table is the others'.
         assertThat(exchange.reaches(() -> rowsOf(brief).size() == 1, 3 * MINUTE))
@@ -302,7 +309,7 @@ class PublisherIdsTest extends Story {
     void aLeaderThatRemovesALiveRowOrKeepsAnExpiredOneIsReplaced() {
         liar(NORTH_PORT, Lie.CHECKPOINT_REMOVES_OTHER_ROWS);
         publishAndWait("named");
-        new Sender(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000))
+        new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(7, nowMillis() + 20_000))
                 .send(releases, 0, "expiring")
                 .await();
 
@@ -314,13 +321,13 @@ class PublisherIdsTest extends Story {
     }
 
     /** One message from a new process. Returns its failure, if any. */
-    private @Nullable ClientException publishAs(Founders.App app, int instance) {
+    private @Nullable ClientException publishAs(SimulatedMembers.App app, int instance) {
         String text = "at " + nowMicros();
-        Sender sender = new Sender(exchange, app, PublisherOptions.DEFAULT.withInstance(instance))
+        TestPublisher testPublisher = new TestPublisher(exchange, app, PublisherOptions.DEFAULT.withInstance(instance))
                 .send(releases, 0, text)
                 .await();
-        sender.process.kill();
-        return sender.failures.get(text);
+        testPublisher.process.kill();
+        return testPublisher.failures.get(text);
     }
 
     private void enact(Change change) {
@@ -350,18 +357,18 @@ class PublisherIdsTest extends Story {
         return SequenceModel.after(logOf(topic));
     }
 
-    private static List<PublisherId> idsOf(Sender sender) {
-        return sender.receipts.values().stream()
+    private static List<PublisherId> idsOf(TestPublisher testPublisher) {
+        return testPublisher.receipts.values().stream()
                 .map(Receipt::publisher)
                 .distinct()
                 .toList();
     }
 
-    private static Receipt receiptOf(Sender sender, String text) {
-        return Objects.requireNonNull(sender.receipts.get(text), sender.failures::toString);
+    private static Receipt receiptOf(TestPublisher testPublisher, String text) {
+        return Objects.requireNonNull(testPublisher.receipts.get(text), testPublisher.failures::toString);
     }
 
-    private static ClientException failureOf(Sender sender, String text) {
-        return Objects.requireNonNull(sender.failures.get(text), sender.receipts::toString);
+    private static ClientException failureOf(TestPublisher testPublisher, String text) {
+        return Objects.requireNonNull(testPublisher.failures.get(text), testPublisher.receipts::toString);
     }
 }

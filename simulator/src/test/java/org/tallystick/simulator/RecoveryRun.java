@@ -18,8 +18,8 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** One recovery of one group, as its operators and authorities carry it out. It stands for the folder that they pass around. */
 final class RecoveryRun {
@@ -29,19 +29,22 @@ final class RecoveryRun {
     final Map<Integer, String> rejected = new TreeMap<>();
 
     private final Map<Integer, List<SuppliedRange>> supplied = new TreeMap<>();
-    private final Founders founders;
+    private final SimulatedMembers simulatedMembers;
     private final int number;
 
     RecoveryRun(SimulatedExchange group, int number) {
-        this.founders = group.stage().founders();
+        this.simulatedMembers = group.stage().founders();
         this.number = number;
     }
 
-    RecoveryRun report(List<Machine> machines) {
-        for (Machine machine : machines) {
-            SigningKey key = founders.nodeKeys(machine.member()).signing();
-            long now = machine.clock().dateMillis();
-            reports.put(machine.member(), machine.whileStopped(replica -> replica.report(number, key, now)));
+    RecoveryRun report(List<SimulatedMachine> machines) {
+        for (SimulatedMachine simulatedMachine : machines) {
+            SigningKey key =
+                    simulatedMembers.nodeKeys(simulatedMachine.member()).signing();
+            long now = simulatedMachine.clock().dateMillis();
+            reports.put(
+                    simulatedMachine.member(),
+                    simulatedMachine.whileStopped(replica -> replica.report(number, key, now)));
         }
         return this;
     }
@@ -54,22 +57,23 @@ final class RecoveryRun {
         reports.put(
                 liar,
                 told.signedBy(
-                        founders.nodeKeys(liar).signing(), founders.roster().exchange()));
+                        simulatedMembers.nodeKeys(liar).signing(),
+                        simulatedMembers.roster().exchange()));
     }
 
-    List<SuppliedRange> supply(Machine machine) {
+    List<SuppliedRange> supply(SimulatedMachine simulatedMachine) {
         var ranges = new ArrayList<SuppliedRange>();
         RecoveryPlanner planner = plannerWithReports();
-        machine.whileStopped(replica -> {
+        simulatedMachine.whileStopped(replica -> {
             replica.supply(planner, ranges::add);
             return ranges;
         });
-        supplied.put(machine.member(), ranges);
+        supplied.put(simulatedMachine.member(), ranges);
         return ranges;
     }
 
     private RecoveryPlanner plannerWithReports() {
-        var planner = new RecoveryPlanner(founders.roster(), founders.group(), number);
+        var planner = new RecoveryPlanner(simulatedMembers.roster(), simulatedMembers.group(), number);
         rejected.clear();
         reports.forEach((member, report) -> {
             try {
@@ -91,23 +95,23 @@ final class RecoveryRun {
         return planner.plan();
     }
 
-    ApprovedRecovery signedBy(List<Machine> signers) throws InvalidProofException {
+    ApprovedRecovery signedBy(List<SimulatedMachine> signers) throws InvalidProofException {
         RecoveryPlan plan = plan().plan();
         return new ApprovedRecovery(
                 plan,
                 signers.stream()
                         .map(signer -> ApprovedRecovery.Approval.sign(
-                                founders.roster().exchange(),
-                                founders.authority(signer.member()),
+                                simulatedMembers.roster().exchange(),
+                                simulatedMembers.authority(signer.member()),
                                 signer.member(),
                                 plan))
                         .toList());
     }
 
     /** Returns whether the node's forgotten votes are excused. It stays stopped. */
-    boolean enact(Machine machine, ApprovedRecovery recovery) throws InvalidProofException {
+    boolean enact(SimulatedMachine simulatedMachine, ApprovedRecovery recovery) throws InvalidProofException {
         RecoveryBases bases = plan().bases();
-        return machine.whileStopped(replica -> {
+        return simulatedMachine.whileStopped(replica -> {
             RecoveryImport into = replica.enact(recovery, bases);
             try {
                 for (SuppliedRange range :
@@ -128,12 +132,12 @@ final class RecoveryRun {
     }
 
     /** These members sign, enact, and start their nodes. */
-    ApprovedRecovery finish(List<Machine> members) throws InvalidProofException {
+    ApprovedRecovery finish(List<SimulatedMachine> members) throws InvalidProofException {
         ApprovedRecovery recovery = signedBy(members);
-        for (Machine member : members) {
+        for (SimulatedMachine member : members) {
             assertThat(enact(member, recovery)).as("%s is excused", member).isTrue();
         }
-        members.forEach(Machine::start);
+        members.forEach(SimulatedMachine::start);
         return recovery;
     }
 }

@@ -29,28 +29,28 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Drives;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
 /** More than f nodes forget their votes, and a quorum of authorities resumes publishing. */
-class RecoveryTest extends Story {
-    private final List<Machine> all = exchange.machines();
-    private final List<Machine> three = members(CUSTOMS, NORTH_PORT, SOUTH_PORT);
+class RecoveryTest extends SevenMemberStory {
+    private final List<SimulatedMachine> all = exchange.machines();
+    private final List<SimulatedMachine> three = members(CUSTOMS, NORTH_PORT, SOUTH_PORT);
 
     @Test
     void threeRestoredBackupsStopPublishingUntilARecoveryIsEnacted() throws Exception {
         publishAndWait("before the backup");
-        List<Drives.Backup> backups = backUp(three);
+        List<SimulatedStorage.Backup> backups = backUp(three);
         publishAndWait("after the backup");
         restore(three, backups);
-        three.forEach(Machine::start);
+        three.forEach(SimulatedMachine::start);
         Publication stuck = assertHalted();
 
         ApprovedRecovery recovery = new RecoveryRun(exchange, 1).report(all).finish(all);
@@ -59,7 +59,7 @@ class RecoveryTest extends Story {
         exchange.runUntil(stuck::isAcknowledged);
         exchange.runUntilCaughtUp(all);
         assertThat(readAt(CUSTOMS)).containsExactly("before the backup", "after the backup", "stuck");
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> Succession.recoveryOf(view) == 1);
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> LeaderSchedule.recoveryOf(view) == 1);
     }
 
     @Test
@@ -106,7 +106,7 @@ class RecoveryTest extends Story {
 
         run.finish(all);
 
-        assertThat(exchange.reaches(() -> all.stream().allMatch(Machine::isVoting), 10 * SECOND))
+        assertThat(exchange.reaches(() -> all.stream().allMatch(SimulatedMachine::isVoting), 10 * SECOND))
                 .isTrue();
         exchange.runUntilAppsAreDone();
     }
@@ -122,7 +122,7 @@ class RecoveryTest extends Story {
         member(NORTH_PORT).start();
         Publication stuck = assertHalted();
 
-        List<Machine> honest = exchange.honest();
+        List<SimulatedMachine> honest = exchange.honest();
         ApprovedRecovery recovery = new RecoveryRun(exchange, 1).report(honest).finish(honest);
 
         assertThat(recovery.plan().missingIn(exchange.stage().founders().roster()))
@@ -145,11 +145,11 @@ class RecoveryTest extends Story {
         assertThat(run.plan().losses()).isEmpty();
         // The holder is the last to start, so the other four and the liars are a quorum without it.
         ApprovedRecovery recovery = run.signedBy(exchange.honest());
-        for (Machine machine : all) {
-            run.enact(machine, recovery);
+        for (SimulatedMachine simulatedMachine : all) {
+            run.enact(simulatedMachine, recovery);
         }
         members(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK, INSURER)
-                .forEach(Machine::start);
+                .forEach(SimulatedMachine::start);
         publishAndWait("after");
 
         member(CUSTOMS).start();
@@ -162,7 +162,7 @@ class RecoveryTest extends Story {
     void emptyNodesTakeTheBatchesOfATopicThatTheyDoNotKnowYet() throws Exception {
         Topic fresh = topicOf("fresh", 1);
         exchange.runUntilCaughtUp(all);
-        members(SHIPPING_LINE, EAST_BANK).forEach(Machine::kill);
+        members(SHIPPING_LINE, EAST_BANK).forEach(SimulatedMachine::kill);
         IntStream.range(0, 3).forEach(i -> publishTo(fresh, "rare " + i));
         exchange.runUntilCaughtUp(members(WEST_BANK, INSURER));
         wipe(three);
@@ -189,9 +189,9 @@ class RecoveryTest extends Story {
         exchange.network().tap((from, message) -> {
             if (three.contains(from) && from.height(RELEASES) == 0 && message instanceof Envelope envelope) {
                 assertThat(envelope.statements())
-                        .noneMatch(said -> said instanceof Statement.Report report
-                                && report.partition() == RELEASES
-                                && report.lock().height() == 0);
+                        .noneMatch(said -> said instanceof Statement.ViewChange viewChange
+                                && viewChange.partition() == RELEASES
+                                && viewChange.lock().height() == 0);
             }
         });
         Runnable heal = exchange.network()
@@ -202,7 +202,8 @@ class RecoveryTest extends Story {
         run.finish(all);
         Publication waiting = exchange.publisherAt(EAST_BANK, true).publish(releases, 0, "after", 10);
         exchange.runFor(20 * SECOND);
-        assertThat(three).allMatch(machine -> machine.height(0) > 0 && machine.height(RELEASES) == 0);
+        assertThat(three)
+                .allMatch(simulatedMachine -> simulatedMachine.height(0) > 0 && simulatedMachine.height(RELEASES) == 0);
 
         heal.run();
         exchange.runUntil(waiting::isAcknowledged);
@@ -213,7 +214,7 @@ class RecoveryTest extends Story {
     void batchesThatHaveExpiredAreSuppliedAsATrimPoint() throws Exception {
         Topic brief = topicOf("brief", 1, new Retention(1000, Retention.UNLIMITED));
         leaveOneHonestHolder(brief, () -> exchange.runUntilExpired(brief));
-        List<Machine> honest = exchange.honest();
+        List<SimulatedMachine> honest = exchange.honest();
         var run = new RecoveryRun(exchange, 1).report(honest);
 
         assertThat(run.supply(member(CUSTOMS))).anyMatch(range -> range.start() != null);
@@ -271,11 +272,11 @@ class RecoveryTest extends Story {
                 }));
 
         run.finish(exchange.honest());
-        members(WEST_BANK, INSURER).forEach(Machine::start);
+        members(WEST_BANK, INSURER).forEach(SimulatedMachine::start);
 
         assertThat(run.rejected).containsOnlyKeys(WEST_BANK, INSURER);
         exchange.runUntil(second::isAcknowledged);
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> Succession.recoveryOf(view) == 1);
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> LeaderSchedule.recoveryOf(view) == 1);
         assertThat(readAt(SOUTH_PORT)).containsExactly("first", "second");
     }
 
@@ -285,7 +286,7 @@ class RecoveryTest extends Story {
         exchange.runUntilCaughtUp(all);
         var abandoned = new RecoveryRun(exchange, 1).report(three);
         List<Statement> said = statementsOf(CUSTOMS, Statement.class);
-        three.forEach(Machine::start);
+        three.forEach(SimulatedMachine::start);
         Publication stuck = assertHalted();
         assertThat(said).isEmpty();
         SubscriberApp reader = exchange.readerOfOnly(CUSTOMS, releases);
@@ -316,7 +317,7 @@ class RecoveryTest extends Story {
     void replayingARecoveryExcusesNoVoteThatWasCastAfterIt() throws Exception {
         publishAndWait("first");
         var run = new RecoveryRun(exchange, 1).report(all);
-        List<Drives.Backup> halted = backUp(members(CUSTOMS));
+        List<SimulatedStorage.Backup> halted = backUp(members(CUSTOMS));
         ApprovedRecovery recovery = run.finish(all);
         publishAndWait("second");
         exchange.runUntilCaughtUp(all);
@@ -355,9 +356,14 @@ class RecoveryTest extends Story {
         publishEverywhereAndWait(later, "new");
 
         assertThat(starts).as("view changes before a new topic's first batches").isEmpty();
-        for (Machine machine : all) {
-            assertThat(machine.views().values()).hasSize(9).allMatch(view -> Succession.recoveryOf(view) == 1);
-            assertThat(machine.whileStopped(StoppedReplica::status).enacted().number())
+        for (SimulatedMachine simulatedMachine : all) {
+            assertThat(simulatedMachine.views().values())
+                    .hasSize(9)
+                    .allMatch(view -> LeaderSchedule.recoveryOf(view) == 1);
+            assertThat(simulatedMachine
+                            .whileStopped(StoppedReplica::status)
+                            .enacted()
+                            .number())
                     .isEqualTo(1);
         }
     }
@@ -378,7 +384,7 @@ class RecoveryTest extends Story {
         PublisherApp publisher = large.publisherAt(INSURER, true);
         publisher.publish(topic, 0, "before", 10);
         large.runUntilAppsAreDone();
-        List<Machine> group = large.group(1).machines();
+        List<SimulatedMachine> group = large.group(1).machines();
         large.group(1).runUntilCaughtUp(group);
         wipe(group.subList(0, 3));
 
@@ -401,9 +407,9 @@ class RecoveryTest extends Story {
         exchange.runUntilCaughtUp(all);
         liar(WEST_BANK);
         liar(INSURER);
-        List<Machine> ports = members(NORTH_PORT, SOUTH_PORT);
-        members(SHIPPING_LINE, EAST_BANK).forEach(Machine::kill);
-        List<Drives.Backup> backups = backUp(ports);
+        List<SimulatedMachine> ports = members(NORTH_PORT, SOUTH_PORT);
+        members(SHIPPING_LINE, EAST_BANK).forEach(SimulatedMachine::kill);
+        List<SimulatedStorage.Backup> backups = backUp(ports);
         IntStream.range(0, 3).forEach(i -> publishTo(topic, "rare " + i));
         beforeTheRestore.run();
         exchange.runUntilCaughtUp(members(CUSTOMS, WEST_BANK, INSURER));
@@ -430,21 +436,23 @@ class RecoveryTest extends Story {
         return stuck;
     }
 
-    private static List<Drives.Backup> backUp(List<Machine> machines) {
-        return machines.stream().map(machine -> machine.drives().backUp()).toList();
+    private static List<SimulatedStorage.Backup> backUp(List<SimulatedMachine> machines) {
+        return machines.stream()
+                .map(simulatedMachine -> simulatedMachine.drives().backUp())
+                .toList();
     }
 
-    private static void restore(List<Machine> machines, List<Drives.Backup> backups) {
+    private static void restore(List<SimulatedMachine> machines, List<SimulatedStorage.Backup> backups) {
         for (int i = 0; i < machines.size(); i++) {
             machines.get(i).kill();
             assertThat(machines.get(i).drives().rollBackTo(backups.get(i))).isTrue();
         }
     }
 
-    private static void wipe(List<Machine> machines) {
-        for (Machine machine : machines) {
-            machine.kill();
-            assertThat(machine.drives().wipe()).isTrue();
+    private static void wipe(List<SimulatedMachine> machines) {
+        for (SimulatedMachine simulatedMachine : machines) {
+            simulatedMachine.kill();
+            assertThat(simulatedMachine.drives().wipe()).isTrue();
         }
     }
 }

@@ -13,7 +13,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.World;
 
@@ -55,7 +55,7 @@ class RecoveryUnderLoadTest {
         machines.subList(0, 2).forEach(liar -> exchange.conspiracy().recruit(liar, LIES, 0.5));
         exchange.conspiracy()
                 .targets(List.of(machines.get(3).member(), machines.get(4).member()));
-        List<Machine> honest = exchange.honest();
+        List<SimulatedMachine> honest = exchange.honest();
         PublisherApp publisher = exchange.publisherAt(honest.getFirst().member(), true);
         SubscriberApp subscriber = exchange.subscriberAt(honest.getLast().member(), topics.getFirst());
 
@@ -65,9 +65,10 @@ class RecoveryUnderLoadTest {
                 publisher.publish(topics.getFirst(), dice.nextInt(PARTITIONS), "release " + sent++, 10);
                 exchange.runFor(dice.anyScale(100, World.SECOND / 10));
             }
-            honest.forEach(Machine::cutPower);
+            honest.forEach(SimulatedMachine::cutPower);
             machines.subList(2, 4)
-                    .forEach(machine -> assertThat(machine.drives().wipe()).isTrue());
+                    .forEach(simulatedMachine ->
+                            assertThat(simulatedMachine.drives().wipe()).isTrue());
             var run = new RecoveryRun(exchange, number).report(honest);
             honest.forEach(run::supply);
             assertThat(run.finish(honest).plan().lossCount()).isZero();

@@ -43,15 +43,15 @@ class RenewalStormsTest {
         var world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
         Dice dice = world.dice();
         var exchange = new SimulatedExchange(world, MEMBERS, Tuning.DEFAULT);
-        var traffic = new Traffic(exchange);
+        var randomTraffic = new RandomTraffic(exchange);
         exchange.startAll();
-        traffic.addTopic();
-        exchange.runUntil(traffic::hasAllTopics);
-        Topic topic = traffic.topics().getFirst();
+        randomTraffic.addTopic();
+        exchange.runUntil(randomTraffic::hasAllTopics);
+        Topic topic = randomTraffic.topics().getFirst();
         exchange.conspiracy().recruit(exchange.member(dice.nextInt(MEMBERS)), dice.someOf(LIES, 0.5), 0.4);
         exchange.conspiracy()
                 .targets(dice.shuffled(exchange.stage().auditor().cast().honest()));
-        List<Sender> senders = Stream.generate(() -> new Sender(
+        List<TestPublisher> senders = Stream.generate(() -> new TestPublisher(
                         exchange,
                         exchange.newApp(dice.nextInt(MEMBERS), "service"),
                         PublisherOptions.DEFAULT.withIdLife(LIFE)))
@@ -71,7 +71,7 @@ class RenewalStormsTest {
         // One publisher hears of no acknowledgement until after the expiry, so it has logged messages that the proof
         // must keep.
         senders.getFirst().process.loseAnswers(answer -> answer instanceof ToClient.Logged);
-        var first = new Storm(exchange, traffic);
+        var first = new RandomFaults(exchange, randomTraffic);
         first.begin(false);
         exchange.runFor(dice.nextLong(5, 20) * World.SECOND);
         first.end();
@@ -80,7 +80,7 @@ class RenewalStormsTest {
         }
         exchange.runFor(start + dice.nextLong(280, 380) * World.SECOND - world.nowMicros());
         exchange.startAll();
-        var second = new Storm(exchange, traffic);
+        var second = new RandomFaults(exchange, randomTraffic);
         second.begin(false);
         exchange.runFor(20 * World.SECOND);
         second.end();
@@ -90,15 +90,17 @@ class RenewalStormsTest {
         exchange.runFor(end - world.nowMicros());
         senders.getFirst().process.loseAnswers(_ -> false);
 
-        assertThat(exchange.reaches(() -> senders.stream().allMatch(Sender::isDone), 300 * World.SECOND))
+        assertThat(exchange.reaches(() -> senders.stream().allMatch(TestPublisher::isDone), 300 * World.SECOND))
                 .isTrue();
-        for (Sender sender : senders) {
-            assertThat(sender.failures.values())
+        for (TestPublisher testPublisher : senders) {
+            assertThat(testPublisher.failures.values())
                     .allMatch(error ->
                             error.failure() == Failure.OUTCOME_UNKNOWN || error.failure() == Failure.RECEIPT_EXPIRED);
             String last = "service " + sent[0]++;
-            assertThat(sender.send(topic, 0, last).await().receipts).containsKey(last);
-            assertThat(sender.receipts.values().stream().map(Receipt::publisher).distinct())
+            assertThat(testPublisher.send(topic, 0, last).await().receipts).containsKey(last);
+            assertThat(testPublisher.receipts.values().stream()
+                            .map(Receipt::publisher)
+                            .distinct())
                     .hasSizeGreaterThan(1);
         }
     }

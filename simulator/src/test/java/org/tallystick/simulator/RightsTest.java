@@ -10,7 +10,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Revoke;
@@ -27,7 +27,7 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;
 
-class RightsTest extends Story {
+class RightsTest extends SevenMemberStory {
 
     private final GuestApp guest = exchange.guestAt(EAST_BANK);
 
@@ -43,7 +43,7 @@ class RightsTest extends Story {
     @Test
     void aLyingLeaderCannotLogASliceOfAnAppThatLostItsAccess() {
         guestPublishes();
-        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, Audience.of("customs")));
+        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, AppSet.of("customs")));
         smuggle();
 
         assertThat(guest.failures().getFirst()).hasMessageContaining("5 of the 7 members can grant that");
@@ -107,10 +107,10 @@ class RightsTest extends Story {
     @Test
     void aPublisherGoesOnOnceItsRightIsBackAndNoLeaderIsBlamedMeanwhile() {
         guestPublishes();
-        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, Audience.NOBODY));
+        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, AppSet.NOBODY));
         guestPublishes();
         exchange.runFor(5 * SECOND);
-        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, Audience.of("east-bank")));
+        enact(CUSTOMS, new SetAccess("releases", Right.PUBLISH, AppSet.of("east-bank")));
         guestPublishes();
 
         assertThat(readAt(INSURER))

@@ -18,13 +18,13 @@ import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.lie.Thieves;
+import org.tallystick.simulator.lie.RetiredKeyLies;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
-class RosterChangeTest extends Story {
-    private final Reseating members = new Reseating(exchange, true);
+class RosterChangeTest extends SevenMemberStory {
+    private final RandomRosterChanges members = new RandomRosterChanges(exchange, true);
 
     private void rotate(int... seats) {
         for (int seat : seats) {
@@ -100,8 +100,8 @@ class RosterChangeTest extends Story {
         rotate(CUSTOMS, NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK, INSURER);
         exchange.runUntil(() -> exchange.stage().keyring().leakedEpochs() == 7);
         exchange.runUntilCaughtUp(exchange.machines());
-        liar(WEST_BANK, Thieves.LIES.toArray(Lie[]::new));
-        liar(INSURER, Thieves.LIES.toArray(Lie[]::new));
+        liar(WEST_BANK, RetiredKeyLies.LIES.toArray(Lie[]::new));
+        liar(INSURER, RetiredKeyLies.LIES.toArray(Lie[]::new));
 
         assertThat(readAt(INSURER)).isEqualTo(texts);
         assertHappened(Lie.HISTORY_BY_RETIRED_KEYS, Milestone.ANCHOR_SERVED);
@@ -146,7 +146,7 @@ class RosterChangeTest extends Story {
         var answers = new AtomicInteger();
         wide.addGroup(1, CUSTOMS, answers::incrementAndGet);
         wide.runUntil(() -> answers.get() == 1);
-        var seats = new Reseating(wide, false);
+        var seats = new RandomRosterChanges(wide, false);
         seats.change(SOUTH_PORT, false, _ -> {});
         wide.runUntil(seats::isDoneEverywhere);
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Coverage;
-import org.tallystick.simulator.world.Fault;
 import org.tallystick.simulator.world.Milestone;
 
 class SeedsTest {
@@ -25,7 +25,7 @@ class SeedsTest {
         var coverage = new Coverage();
         outcomes.forEach(outcome -> coverage.add(outcome.coverage()));
         assertThat(outcomes).extracting(Simulation.Outcome::members).contains(4, 7, 10);
-        assertThat(coverage.seen(Fault.class)).containsExactly(Fault.values());
+        assertThat(coverage.seen(Accident.class)).containsExactly(Accident.values());
         assertThat(coverage.seen(Lie.class)).hasSizeGreaterThan(Lie.values().length * 2 / 3);
         assertThat(coverage.seen(Milestone.class))
                 .contains(Milestone.RIVAL_BATCH_PREPARED, Milestone.LONG_CHAIN_INHERITED, Milestone.REJOINED);

@@ -18,7 +18,7 @@ import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Milestone;
 
 /** Verdicts on a whole member. The times here are simulated, so they are the same on any machine. */
-class ShunningTest extends Story {
+class ShunningTest extends SevenMemberStory {
     private static final long MILLISECOND = SECOND / 1000;
 
     private final Topic wide = topicOf("wide", 98);
@@ -134,9 +134,9 @@ class ShunningTest extends Story {
     void disksThatStallTogetherDeposeNobody() {
         trade(1);
         var stalled = members(SHIPPING_LINE, WEST_BANK, INSURER);
-        stalled.forEach(machine -> machine.drives().setSyncTime(12 * SECOND));
+        stalled.forEach(simulatedMachine -> simulatedMachine.drives().setSyncTime(12 * SECOND));
         trade(1);
-        stalled.forEach(machine -> machine.drives().setSyncTime(MILLISECOND));
+        stalled.forEach(simulatedMachine -> simulatedMachine.drives().setSyncTime(MILLISECOND));
         long stalledAt = nowMicros();
 
         trade(3);

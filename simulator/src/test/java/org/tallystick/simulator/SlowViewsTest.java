@@ -18,7 +18,7 @@ import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.world.Milestone;
 
 /** P8 when views are slow to start: no wait has a ceiling, and view changes do not feed themselves. */
-class SlowViewsTest extends Story {
+class SlowViewsTest extends SevenMemberStory {
     private static final long LONG_ENOUGH = 600 * SECOND;
     private static final int PARTITIONS = 2_100;
 

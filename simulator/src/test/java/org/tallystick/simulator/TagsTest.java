@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -15,11 +15,11 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
 /** Replicas take a tag in place of a signature. Publishers and relays that abuse this cost the others next to nothing. */
-class TagsTest extends Story {
+class TagsTest extends SevenMemberStory {
     private static final List<Integer> EVERYONE = List.of(0, 1, 2, 3, 4, 5, 6);
     /** Half of the least patience: the timers play no part. */
     private static final long BRIEF = SECOND / 4;
@@ -61,8 +61,8 @@ class TagsTest extends Story {
 
     @Test
     void aMisledHomeBlamesNobodyEvenIfItNeverHearsOfTheDoubts() {
-        exchange.network().block((_, _, message) -> message instanceof Doubt);
-        var doubts = messagesFrom(NORTH_PORT, Doubt.class);
+        exchange.network().block((_, _, message) -> message instanceof BadSignature);
+        var doubts = messagesFrom(NORTH_PORT, BadSignature.class);
 
         publishUnsigned(INSURER, EAST_BANK, EAST_BANK);
         exchange.runFor(5 * SECOND);
@@ -140,7 +140,7 @@ class TagsTest extends Story {
 
         assertHappened(lie);
         assertThat(slowest).isLessThan(SECOND);
-        for (Machine honest : exchange.honest()) {
+        for (SimulatedMachine honest : exchange.honest()) {
             assertThat(exchange.leaderOf(
                             wide.firstPartition() + Math.floorMod(honest.member() - wide.firstPartition(), 7)))
                     .isEqualTo(honest.member());

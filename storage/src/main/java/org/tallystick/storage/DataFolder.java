@@ -15,7 +15,7 @@ import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.FileDisk;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.RocksStore;
-import org.tallystick.storage.journal.Stamp;
+import org.tallystick.storage.journal.FolderStamp;
 
 /** Opens a {@link Store} on real files. */
 public final class DataFolder {
@@ -38,7 +38,7 @@ public final class DataFolder {
             opened.push(disk);
             var random = new SecureRandom();
             // Opening the index changes its files, so first make sure that they are this node's.
-            Stamp.claim(disk, seat, random);
+            FolderStamp.claim(disk, seat, random);
             KeyValueStore index = RocksStore.open(folder.resolve(INDEX), notes);
             opened.push(index);
             return Store.open(disk, index, seat, options, backgroundThreads(), random, notes);
@@ -52,8 +52,8 @@ public final class DataFolder {
     /** One thread for each chore, which has at most one task waiting. They end when idle, so nothing need stop them. */
     private static Executor backgroundThreads() {
         var threads = new ThreadPoolExecutor(
-                Housekeeping.CHORES,
-                Housekeeping.CHORES,
+                BackgroundWork.MAX_TASKS,
+                BackgroundWork.MAX_TASKS,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),

@@ -27,23 +27,23 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
-import org.tallystick.storage.history.Blocks;
-import org.tallystick.storage.history.Proofs;
-import org.tallystick.storage.history.Ranges;
-import org.tallystick.storage.history.Repairs;
-import org.tallystick.storage.history.Scrub;
-import org.tallystick.storage.history.Searches;
-import org.tallystick.storage.journal.Frame;
+import org.tallystick.storage.history.BlockLocator;
+import org.tallystick.storage.history.HeightSearch;
+import org.tallystick.storage.history.HistoryProofs;
+import org.tallystick.storage.history.HistoryRepair;
+import org.tallystick.storage.history.HistoryScrub;
+import org.tallystick.storage.history.RangeReader;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.storage.journal.JournalFrame;
 import org.tallystick.storage.journal.JournalWriter;
-import org.tallystick.storage.journal.Stamp;
-import org.tallystick.storage.state.Memory;
+import org.tallystick.storage.state.StoreState;
 
 /**
  * A node's journal and history. One thread appends; any number read. A read sees every append that has returned.
  *
  * <p>All but the append's own write and sync goes to the executor, which may run it at once or late. A host has to slow its
  * publishers down by {@link #pressure}, to append no batches while {@link #isFull}, to call {@link #diskSpace} and {@link
- * #scrub} now and then, and to answer {@link #damage} with {@link #repair}.
+ * #historyScrub} now and then, and to answer {@link #damage} with {@link #repair}.
  */
 public final class Store implements Journal, History, AutoCloseable {
     private final Disk disk;
@@ -51,14 +51,14 @@ public final class Store implements Journal, History, AutoCloseable {
     private final StoreOptions options;
     private final Consumer<String> notes;
     private final JournalWriter writer;
-    private final Memory memory;
-    private final Ranges ranges;
-    private final Searches searches;
-    private final Proofs proofs;
-    private final Scrub scrub;
-    private final Repairs repairs;
-    private final Housekeeping housekeeping;
-    private final Failure failure;
+    private final StoreState storeState;
+    private final RangeReader rangeReader;
+    private final HeightSearch heightSearch;
+    private final HistoryProofs historyProofs;
+    private final HistoryScrub historyScrub;
+    private final HistoryRepair historyRepair;
+    private final BackgroundWork backgroundWork;
+    private final WriteFailure writeFailure;
     private @Nullable RecoveredState recovered;
     private boolean isClosed;
 
@@ -66,7 +66,7 @@ public final class Store implements Journal, History, AutoCloseable {
             Disk disk,
             Seat seat,
             KeyValueStore index,
-            Recovery.Outcome outcome,
+            CrashRecovery.Outcome outcome,
             StoreOptions options,
             Executor background,
             Consumer<String> notes) {
@@ -74,17 +74,17 @@ public final class Store implements Journal, History, AutoCloseable {
         this.index = index;
         this.options = options;
         this.notes = notes;
-        failure = new Failure(disk.describe(""));
+        writeFailure = new WriteFailure(disk.describe(""));
         writer = outcome.writer();
-        memory = outcome.memory();
-        recovered = memory.recovered();
-        var blocks = new Blocks(memory, outcome.archive());
-        ranges = new Ranges(blocks);
-        searches = new Searches(blocks);
-        proofs = new Proofs(blocks);
-        scrub = new Scrub(blocks);
-        repairs = new Repairs(blocks);
-        housekeeping = new Housekeeping(disk, seat, outcome, options, background, failure);
+        storeState = outcome.memory();
+        recovered = storeState.recovered();
+        var blockLocator = new BlockLocator(storeState, outcome.archive());
+        rangeReader = new RangeReader(blockLocator);
+        heightSearch = new HeightSearch(blockLocator);
+        historyProofs = new HistoryProofs(blockLocator);
+        historyScrub = new HistoryScrub(blockLocator);
+        historyRepair = new HistoryRepair(blockLocator);
+        backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
     }
 
     /**
@@ -103,9 +103,9 @@ public final class Store implements Journal, History, AutoCloseable {
             RandomGenerator random,
             Consumer<String> notes) {
         try {
-            var recovery = new Recovery(disk, Stamp.claim(disk, seat, random), options, notes);
+            var crashRecovery = new CrashRecovery(disk, FolderStamp.claim(disk, seat, random), options, notes);
             return new Store(
-                    disk, seat, index, recovery.run(seat.roster(), index, background), options, background, notes);
+                    disk, seat, index, crashRecovery.run(seat.roster(), index, background), options, background, notes);
         } catch (IOException | MalformedException e) {
             throw StorageException.cannotUse(disk.describe(""), e);
         }
@@ -127,39 +127,39 @@ public final class Store implements Journal, History, AutoCloseable {
         if (records.isEmpty()) {
             return;
         }
-        Frame frame = failure.guard(() -> writer.append(records));
-        memory.add(frame);
-        housekeeping.onAppended(frame.header().frameBytes());
-        failure.throwIfAny();
+        JournalFrame journalFrame = writeFailure.guard(() -> writer.append(records));
+        storeState.add(journalFrame);
+        backgroundWork.onAppended(journalFrame.header().frameBytes());
+        writeFailure.throwIfAny();
     }
 
     @Override
     public void afterSync() {
-        housekeeping.afterSync();
+        backgroundWork.afterSync();
     }
 
     /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */
     public double pressure() {
-        return housekeeping.pressure();
+        return backgroundWork.pressure();
     }
 
     /** True while the backlog is at its limit. Votes may still be appended, but no batches. It never blocks. */
     public boolean isFull() {
-        return housekeeping.isFull();
+        return backgroundWork.isFull();
     }
 
     /** For a tool that appends as fast as it can, and has no votes to cast meanwhile. The executor must have its own threads. */
     public void awaitRoom() {
         while (pressure() > 0) {
-            failure.throwIfAny();
-            housekeeping.scheduleWhatIsDue();
+            writeFailure.throwIfAny();
+            backgroundWork.scheduleWhatIsDue();
             LockSupport.parkNanos(1_000_000);
         }
     }
 
     /** About how much journal a restart would replay. */
     public long unsavedBytes() {
-        return housekeeping.unsavedBytes();
+        return backgroundWork.unsavedBytes();
     }
 
     /** For a host that calls once a second. */
@@ -174,22 +174,22 @@ public final class Store implements Journal, History, AutoCloseable {
     public DiskSpace diskSpace(long sinceLastCallMillis) {
         long free = freeBytes();
         boolean hasRoom = free >= 2 * options.reserveBytes();
-        housekeeping.onTime(sinceLastCallMillis, hasRoom);
+        backgroundWork.onTime(sinceLastCallMillis, hasRoom);
         return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
     }
 
     public long freeBytes() {
-        return failure.guard(disk::freeBytes);
+        return writeFailure.guard(disk::freeBytes);
     }
 
     /** Reads about this much more of the log, going on from last time, also across a restart. It adds to {@link #damage}. */
     public ScrubProgress scrub(int maxBytes) {
-        return failure.guard(() -> scrub.step(maxBytes, notes));
+        return writeFailure.guard(() -> historyScrub.step(maxBytes, notes));
     }
 
     /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
     public List<Height> damage() {
-        return repairs.damage();
+        return historyRepair.damage();
     }
 
     /**
@@ -199,78 +199,78 @@ public final class Store implements Journal, History, AutoCloseable {
      * @param start the verified trim point that came with it, if any
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        return failure.guard(() -> repairs.repair(range, start));
+        return writeFailure.guard(() -> historyRepair.repair(range, start));
     }
 
     /** Where a certified batch lies now. Empty if it is trimmed, or for the moment only in memory and the state file. */
     public Optional<BatchLocation> locate(int partition, long height) {
-        return ranges.locate(partition, height);
+        return rangeReader.locate(partition, height);
     }
 
     @Override
     public long height(int partition) {
-        return memory.bounds(partition).head().height();
+        return storeState.bounds(partition).head().height();
     }
 
     @Override
     public long startHeight(int partition) {
-        return memory.bounds(partition).start().height();
+        return storeState.bounds(partition).start().height();
     }
 
     @Override
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
-        return ranges.read(partition, afterHeight, softLimitBytes);
+        return rangeReader.read(partition, afterHeight, softLimitBytes);
     }
 
     @Override
     public Optional<EncodedRange> readEncoded(
             Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        return ranges.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
+        return rangeReader.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
     }
 
     @Override
     public Optional<CertifiedCheckpoint> checkpoint(int partition) {
-        return proofs.checkpoint(partition);
+        return historyProofs.checkpoint(partition);
     }
 
     @Override
     public Optional<LogStart> logStart(int partition) {
-        return proofs.logStart(partition);
+        return historyProofs.logStart(partition);
     }
 
     @Override
     public Optional<InclusionProof> proveHistory(int partition, long height, long size) {
-        return proofs.proveHistory(partition, height, size);
+        return historyProofs.proveHistory(partition, height, size);
     }
 
     @Override
     public Optional<Long> heightOfTime(int partition, long timeMillis) {
-        return searches.heightOfTime(partition, timeMillis);
+        return heightSearch.heightOfTime(partition, timeMillis);
     }
 
     @Override
     public Optional<Long> heightOfOffset(int partition, long offset) {
-        return searches.heightOfOffset(partition, offset);
+        return heightSearch.heightOfOffset(partition, offset);
     }
 
     @Override
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
-        return searches.heightOfSequence(partition, publisher, sequence);
+        return heightSearch.heightOfSequence(partition, publisher, sequence);
     }
 
     @Override
     public Optional<Long> heightOfCheckpoint(int partition, long timeMillis) {
-        return searches.heightOfCheckpoint(partition, timeMillis);
+        return heightSearch.heightOfCheckpoint(partition, timeMillis);
     }
 
     @Override
     public Optional<SequenceTable> sequencesBefore(int partition, long height) {
-        return proofs.sequencesBefore(partition, height);
+        return historyProofs.sequencesBefore(partition, height);
     }
 
     @Override
     public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
-        return searches.heightOfLatest(partition, publisher);
+        return heightSearch.heightOfLatest(partition, publisher);
     }
 
     /** Empties the journal into the archive, and closes the disk and the index. To simulate a crash, just drop the store. */
@@ -280,11 +280,11 @@ public final class Store implements Journal, History, AutoCloseable {
             return;
         }
         isClosed = true;
-        housekeeping.stop();
+        backgroundWork.stop();
         try (disk;
                 index) {
-            if (!failure.hasHappened()) {
-                housekeeping.lastCheckpoint();
+            if (!writeFailure.hasHappened()) {
+                backgroundWork.lastFlush();
             }
         } catch (IOException e) {
             throw StorageException.cannotUse(disk.describe(""), e);

@@ -16,158 +16,158 @@ import org.tallystick.ledger.log.Limits;
 class CrashTest {
     @Property(tries = 6, shrinking = ShrinkingMode.OFF)
     void aCrashAtAnyStepKeepsEverySyncedAppendAndAtMostOneMore(@ForAll long seed) {
-        List<List<JournalRecord>> script = Script.of(seed, 20);
+        List<List<JournalRecord>> script = JournalScript.of(seed, 20);
         int crashes = 0;
         for (int step = 0; ; step++) {
-            var machine = eitherKind(seed + step);
-            machine.power.cutAfter(step);
-            int synced = runUntilCut(machine, script, 0);
+            var testStore = eitherKind(seed + step);
+            testStore.testPower.cutAfter(step);
+            int synced = runUntilCut(testStore, script, 0);
             if (synced == script.size()) {
                 break;
             }
             crashes++;
-            machine.power.restore();
-            machine.losePower();
-            assertRecovers(machine, script, synced);
+            testStore.testPower.restore();
+            testStore.losePower();
+            assertRecovers(testStore, script, synced);
         }
         assertThat(crashes).isGreaterThan(2 * script.size());
     }
 
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void crashesDuringRecoveryAndLostIndexesChangeNothing(@ForAll long seed) {
-        crashAgainAndAgain(seed, Script.of(seed, 50));
+        crashAgainAndAgain(seed, JournalScript.of(seed, 50));
     }
 
     @Property(tries = 100, shrinking = ShrinkingMode.OFF)
     void removedRowsStayRemovedAndTheirSlicesCanStillBeFound(@ForAll long seed) {
-        crashAgainAndAgain(seed, Script.withExpiringIds(seed, 50));
+        crashAgainAndAgain(seed, JournalScript.withExpiringIds(seed, 50));
     }
 
     @Property(tries = 100, shrinking = ShrinkingMode.OFF)
     void blocksThatStayOpenForSeveralCheckpointsSurviveCrashes(@ForAll long seed) {
-        crashAgainAndAgain(seed, Script.withManyRows(seed, 80));
+        crashAgainAndAgain(seed, JournalScript.withManyRows(seed, 80));
     }
 
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
     void readersSeeOpenBlocksWhileAppendsAndJumpsOvertakeACheckpoint(@ForAll long seed) {
-        var rest = new ArrayDeque<>(Script.withManyRows(seed, 120));
-        var machine = eitherKind(seed);
-        var model = new Model();
-        Store store = machine.start();
+        var rest = new ArrayDeque<>(JournalScript.withManyRows(seed, 120));
+        var testStore = eitherKind(seed);
+        var modelStore = new ModelStore();
+        Store store = testStore.start();
         Runnable append = () -> {
             if (!rest.isEmpty()) {
-                rest.element().forEach(model::apply);
+                rest.element().forEach(modelStore::apply);
                 store.appendAndSync(rest.remove());
             }
-            model.assertHistory(store, machine.random);
+            modelStore.assertHistory(store, testStore.random);
         };
-        machine.index.beforeWrite = append;
+        testStore.index.beforeWrite = append;
 
         while (!rest.isEmpty()) {
             append.run();
-            machine.runBackground();
+            testStore.runBackground();
         }
 
-        machine.index.beforeWrite = () -> {};
-        machine.losePower();
-        model.assertHistory(machine.start(), machine.random);
+        testStore.index.beforeWrite = () -> {};
+        testStore.losePower();
+        modelStore.assertHistory(testStore.start(), testStore.random);
     }
 
     private static void crashAgainAndAgain(long seed, List<List<JournalRecord>> script) {
-        var machine = eitherKind(seed);
+        var testStore = eitherKind(seed);
         int synced = 0;
         while (synced < script.size()) {
-            machine.power.cutAfter(machine.random.nextInt(machine.random.nextBoolean() ? 12 : 60));
-            synced = runUntilCut(machine, script, synced);
-            machine.power.restore();
+            testStore.testPower.cutAfter(testStore.random.nextInt(testStore.random.nextBoolean() ? 12 : 60));
+            synced = runUntilCut(testStore, script, synced);
+            testStore.testPower.restore();
             // Otherwise only the process was killed, and its unsynced writes wait for a later power cut.
-            if (machine.random.nextInt(4) > 0) {
-                machine.losePower();
+            if (testStore.random.nextInt(4) > 0) {
+                testStore.losePower();
             }
-            if (machine.random.nextInt(8) == 0) {
-                machine.index.clear();
+            if (testStore.random.nextInt(8) == 0) {
+                testStore.index.clear();
             }
         }
-        assertRecovers(machine, script, synced);
+        assertRecovers(testStore, script, synced);
     }
 
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
     void readersSeeEveryAppendWhateverTheBackgroundIsDoing(@ForAll long seed) {
-        var machine = eitherKind(seed);
-        var model = new Model();
-        Store store = machine.start();
-        machine.index.beforeWrite = () -> model.assertHistory(store, machine.random);
-        for (List<JournalRecord> records : Script.of(seed, 60)) {
-            records.forEach(model::apply);
+        var testStore = eitherKind(seed);
+        var modelStore = new ModelStore();
+        Store store = testStore.start();
+        testStore.index.beforeWrite = () -> modelStore.assertHistory(store, testStore.random);
+        for (List<JournalRecord> records : JournalScript.of(seed, 60)) {
+            records.forEach(modelStore::apply);
             store.appendAndSync(records);
-            if (machine.random.nextInt(3) == 0) {
-                machine.runBackground();
-                model.assertHistory(store, machine.random);
+            if (testStore.random.nextInt(3) == 0) {
+                testStore.runBackground();
+                modelStore.assertHistory(store, testStore.random);
             }
         }
-        assertThat(model.partitions.values()).anyMatch(partition -> partition.log.height() > 1);
+        assertThat(modelStore.partitions.values()).anyMatch(partition -> partition.log.height() > 1);
     }
 
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
     void appendsDuringACheckpointDoNotLeakIntoIt(@ForAll long seed) {
-        List<List<JournalRecord>> script = Script.of(seed, 100);
+        List<List<JournalRecord>> script = JournalScript.of(seed, 100);
         var rest = new ArrayDeque<>(script);
-        var machine = new Machine(seed);
-        machine.options = new StoreOptions(512, 8192, 0, 64 * Limits.KIB);
-        Store store = machine.start();
-        machine.index.beforeWrite = () -> {
-            machine.index.beforeWrite = () -> {};
+        var testStore = new TestStore(seed);
+        testStore.options = new StoreOptions(512, 8192, 0, 64 * Limits.KIB);
+        Store store = testStore.start();
+        testStore.index.beforeWrite = () -> {
+            testStore.index.beforeWrite = () -> {};
             IntStream.range(0, 6).forEach(_ -> store.appendAndSync(rest.remove()));
             // A read makes the store apply them at once.
             assertThat(store.height(0)).isPositive();
         };
-        while (machine.files("state-").isEmpty()) {
+        while (testStore.files("state-").isEmpty()) {
             store.appendAndSync(rest.remove());
-            machine.runBackground();
+            testStore.runBackground();
         }
-        machine.losePower();
+        testStore.losePower();
 
-        assertRecovers(machine, script, script.size() - rest.size());
+        assertRecovers(testStore, script, script.size() - rest.size());
     }
 
     /** Half of them keep journal segments as history, where the others copy the batches. */
-    private static Machine eitherKind(long seed) {
-        var machine = new Machine(seed);
-        machine.options = machine.random.nextBoolean() ? Machine.SMALL : Machine.SMALL.with(Keeping.OFTEN);
-        return machine;
+    private static TestStore eitherKind(long seed) {
+        var testStore = new TestStore(seed);
+        testStore.options = testStore.random.nextBoolean() ? TestStore.SMALL : TestStore.SMALL.with(KeepPolicy.OFTEN);
+        return testStore;
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
-    private static int runUntilCut(Machine machine, List<List<JournalRecord>> script, int syncedBefore) {
+    private static int runUntilCut(TestStore testStore, List<List<JournalRecord>> script, int syncedBefore) {
         int synced = syncedBefore;
         try {
-            Store store = machine.start();
+            Store store = testStore.start();
             synced = assertIsPrefix(store.recovered(), script, synced);
             while (synced < script.size()) {
                 store.appendAndSync(script.get(synced));
                 synced++;
-                if (machine.random.nextBoolean()) {
+                if (testStore.random.nextBoolean()) {
                     store.diskSpace();
-                    machine.runBackground();
+                    testStore.runBackground();
                 }
             }
             return synced;
-        } catch (Power.Cut cut) {
+        } catch (TestPower.Cut cut) {
             return synced;
         }
     }
 
-    private static void assertRecovers(Machine machine, List<List<JournalRecord>> script, int synced) {
-        Store store = machine.start();
+    private static void assertRecovers(TestStore testStore, List<List<JournalRecord>> script, int synced) {
+        Store store = testStore.start();
         int kept = assertIsPrefix(store.recovered(), script, synced);
-        Model.of(script.subList(0, kept)).assertHistory(store, machine.random);
-        assertThat(machine.notes).noneMatch(note -> note.contains("lost data") || note.contains("damaged"));
+        ModelStore.of(script.subList(0, kept)).assertHistory(store, testStore.random);
+        assertThat(testStore.notes).noneMatch(note -> note.contains("lost data") || note.contains("damaged"));
     }
 
     private static int assertIsPrefix(RecoveredState state, List<List<JournalRecord>> script, int synced) {
         int kept = (int) state.counter();
         assertThat(kept).isBetween(synced, synced + 1);
-        Model.of(script.subList(0, kept)).assertRecovered(state);
+        ModelStore.of(script.subList(0, kept)).assertRecovered(state);
         return kept;
     }
 }

@@ -31,7 +31,7 @@ class DataFolderTest {
     Path folder;
 
     private final List<String> notes = new ArrayList<>();
-    private final List<List<JournalRecord>> script = Script.of(5, 150);
+    private final List<List<JournalRecord>> script = JournalScript.of(5, 150);
 
     @Test
     void everythingComesBackAfterARestart() {
@@ -58,7 +58,7 @@ class DataFolderTest {
                     .filter(path -> path.getFileName().toString().contains(kind))
                     .findFirst()
                     .orElseThrow();
-            Files.write(file, Samples.bytes((int) Files.size(file), new Random(1)));
+            Files.write(file, SampleRecords.bytes((int) Files.size(file), new Random(1)));
             assertRecoversScript();
             assertThat(notes).anyMatch(note -> note.contains("rebuilt"));
         }
@@ -67,10 +67,10 @@ class DataFolderTest {
     @Test
     void rotThatTheIndexShowsOnlyInUseIsCuredByARestart() throws IOException {
         var large = new StoreOptions(4096, Limits.MIB, 0, 64 * Limits.MIB);
-        var traffic = new Traffic();
-        try (Store store = DataFolder.open(folder, Samples.SEAT, large, UnaryOperator.identity(), notes::add)) {
-            store.appendAndSync(traffic.certified(IntStream.range(3, 900)
-                    .mapToObj(partition -> traffic.batch(partition, 0, new byte[1]))
+        var batchSource = new BatchSource();
+        try (Store store = DataFolder.open(folder, SampleRecords.SEAT, large, UnaryOperator.identity(), notes::add)) {
+            store.appendAndSync(batchSource.certified(IntStream.range(3, 900)
+                    .mapToObj(partition -> batchSource.batch(partition, 0, new byte[1]))
                     .toList()));
         }
         Path table = indexFiles().stream()
@@ -81,40 +81,41 @@ class DataFolderTest {
         bytes[100] ^= 1;
         Files.write(table, bytes);
 
-        try (Store store = open(Samples.SEAT)) {
+        try (Store store = open(SampleRecords.SEAT)) {
             assertThatThrownBy(() -> store.read(3, 0, 1))
                     .isInstanceOf(DamagedHistoryException.class)
                     .hasMessageContaining("the index in");
         }
-        try (Store store = open(Samples.SEAT)) {
-            assertThat(Machine.scrubAll(store)).isEmpty();
+        try (Store store = open(SampleRecords.SEAT)) {
+            assertThat(TestStore.scrubAll(store)).isEmpty();
         }
     }
 
     @Test
     void aFolderInUseOrOfAnotherNodeIsRefused() {
-        try (Store _ = open(Samples.SEAT)) {
-            assertThatThrownBy(() -> open(Samples.SEAT))
+        try (Store _ = open(SampleRecords.SEAT)) {
+            assertThatThrownBy(() -> open(SampleRecords.SEAT))
                     .isInstanceOf(StorageException.class)
                     .hasMessageContaining("in use");
         }
-        assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 0, 2))).hasMessageContaining("belongs to member 1");
-        assertThatThrownBy(() -> open(new Seat(Samples.ROSTER, 1, 1))).hasMessageContaining("in group 0");
-        assertThatThrownBy(() -> open(new Seat(Samples.roster("other"), 0, 1)))
-                .hasMessageContaining(Samples.ROSTER.exchange().toString());
-        open(Samples.SEAT).close();
+        assertThatThrownBy(() -> open(new Seat(SampleRecords.ROSTER, 0, 2)))
+                .hasMessageContaining("belongs to member 1");
+        assertThatThrownBy(() -> open(new Seat(SampleRecords.ROSTER, 1, 1))).hasMessageContaining("in group 0");
+        assertThatThrownBy(() -> open(new Seat(SampleRecords.roster("other"), 0, 1)))
+                .hasMessageContaining(SampleRecords.ROSTER.exchange().toString());
+        open(SampleRecords.SEAT).close();
     }
 
     @Test
     void aBatchLiesWhereTheStoreSays() throws IOException {
-        try (Store store = open(Samples.SEAT)) {
-            new Traffic().messages(1, 3).forEach(store::appendAndSync);
+        try (Store store = open(SampleRecords.SEAT)) {
+            new BatchSource().messages(1, 3).forEach(store::appendAndSync);
             BatchLocation place = store.locate(1, 2).orElseThrow();
             byte[] file = Files.readAllBytes(folder.resolve(place.file()));
             byte[] record = Arrays.copyOfRange(
                     file, (int) place.position(), (int) place.position() + place.length() + Checksums.BYTES);
             var numbers = new AppNumbers();
-            numbers.assign(Samples.appOf(Samples.publisher(0)));
+            numbers.assign(SampleRecords.appOf(SampleRecords.publisher(0)));
             assertThat(PackedBatch.lengthOf(record, numbers)).isEqualTo(place.length());
             assertThat(PackedBatch.unpack(record, record.length, numbers))
                     .isEqualTo(ByteBuffer.wrap(
@@ -124,17 +125,18 @@ class DataFolderTest {
 
     @Test
     void aReaderKeepsUpWithTheWriterThroughCheckpoints() {
-        try (Store store = open(Samples.SEAT)) {
+        try (Store store = open(SampleRecords.SEAT)) {
             var writer = CompletableFuture.runAsync(
-                    () -> new Traffic().messages(1, 600).forEach(store::appendAndSync));
+                    () -> new BatchSource().messages(1, 600).forEach(store::appendAndSync));
             for (long height = 0; height < 600 && !writer.isCompletedExceptionally(); ) {
                 long reached = store.read(1, height, 1)
                         .map(range -> range.last().height())
                         .orElse(height);
                 if (reached > 0) {
-                    assertThat(store.heightOfLatest(1, Samples.publisher(0)).orElseThrow())
+                    assertThat(store.heightOfLatest(1, SampleRecords.publisher(0))
+                                    .orElseThrow())
                             .isGreaterThanOrEqualTo(reached);
-                    assertThat(store.heightOfSequence(1, Samples.publisher(0), reached / 2))
+                    assertThat(store.heightOfSequence(1, SampleRecords.publisher(0), reached / 2))
                             .contains(reached / 2 + 1);
                 }
                 height = reached;
@@ -145,14 +147,14 @@ class DataFolderTest {
 
     @Test
     void anInterruptedReaderHarmsNobodyElse() {
-        try (Store store = open(Samples.SEAT)) {
-            var traffic = new Traffic();
-            traffic.messages(1, 1).forEach(store::appendAndSync);
+        try (Store store = open(SampleRecords.SEAT)) {
+            var batchSource = new BatchSource();
+            batchSource.messages(1, 1).forEach(store::appendAndSync);
             Thread.currentThread().interrupt();
             assertThatThrownBy(() -> store.read(1, 0, 1)).isInstanceOf(DamagedHistoryException.class);
             assertThat(Thread.interrupted()).isTrue();
 
-            traffic.messages(1, 1).forEach(store::appendAndSync);
+            batchSource.messages(1, 1).forEach(store::appendAndSync);
             assertThat(store.read(1, 0, Limits.MIB).orElseThrow().batches()).hasSize(2);
         }
     }
@@ -162,15 +164,15 @@ class DataFolderTest {
     }
 
     private void writeScript() {
-        try (Store store = open(Samples.SEAT)) {
+        try (Store store = open(SampleRecords.SEAT)) {
             script.forEach(store::appendAndSync);
         }
     }
 
     private void assertRecoversScript() {
-        try (Store store = open(Samples.SEAT)) {
-            Model.of(script).assertRecovered(store.recovered());
-            Model.of(script).assertHistory(store, new Random(1));
+        try (Store store = open(SampleRecords.SEAT)) {
+            ModelStore.of(script).assertRecovered(store.recovered());
+            ModelStore.of(script).assertHistory(store, new Random(1));
         }
     }
 

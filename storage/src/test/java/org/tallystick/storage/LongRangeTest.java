@@ -21,14 +21,14 @@ class LongRangeTest {
     private static final int PARTITION = 2;
     private static final int LARGE_BYTES = 200 * Limits.KIB;
 
-    private final Traffic traffic = new Traffic();
+    private final BatchSource batchSource = new BatchSource();
     private final List<List<JournalRecord>> script = new ArrayList<>();
     private final List<Batch> range = new ArrayList<>();
-    private final Model model;
+    private final ModelStore modelStore;
 
     LongRangeTest() {
-        script.add(traffic.createTopics());
-        script.add(traffic.certified(List.of(traffic.batch(PARTITION, 3, new byte[10]))));
+        script.add(batchSource.createTopics());
+        script.add(batchSource.certified(List.of(batchSource.batch(PARTITION, 3, new byte[10]))));
         // Publisher 3 writes before the range, 2 only in its trimmed part, 1 on both sides, and 0 only in the rest.
         add(2, 10);
         add(1, LARGE_BYTES);
@@ -38,129 +38,129 @@ class LongRangeTest {
         var records = new ArrayList<JournalRecord>();
         range.forEach(batch -> records.add(new JournalRecord.Held(batch)));
         records.add(new JournalRecord.Adopted(
-                Samples.quorum(Phase.ATTEST, List.of(Leaf.of(0, range.getLast())), new Random(1))
+                SampleRecords.quorum(Phase.ATTEST, List.of(Leaf.of(0, range.getLast())), new Random(1))
                         .proofOf(0)));
         script.add(records);
-        model = Model.of(script);
+        modelStore = ModelStore.of(script);
     }
 
     @Test
     void theTrimmedPartIsFreedAndTheRestIsServedAsBefore() throws IOException {
-        var machine = new Machine(1);
-        Store store = archived(machine);
+        var testStore = new TestStore(1);
+        Store store = archived(testStore);
         assertThat(store.startHeight(PARTITION)).isBetween(4L, store.height(PARTITION) - 3);
 
-        reclaim(machine, store);
+        reclaim(testStore, store);
 
-        assertThat(machine.bytesIn("history-")).isLessThan(LARGE_BYTES / 10);
-        model.assertHistory(store, machine.random);
-        List<String> files = machine.files("history-");
-        machine.index.clear();
-        Store rebuilt = machine.start();
-        reclaim(machine, rebuilt);
-        assertThat(machine.files("history-")).isEqualTo(files);
-        assertThat(Machine.scrubAll(rebuilt)).isEmpty();
-        model.assertHistory(rebuilt, machine.random);
+        assertThat(testStore.bytesIn("history-")).isLessThan(LARGE_BYTES / 10);
+        modelStore.assertHistory(store, testStore.random);
+        List<String> files = testStore.files("history-");
+        testStore.index.clear();
+        Store rebuilt = testStore.start();
+        reclaim(testStore, rebuilt);
+        assertThat(testStore.files("history-")).isEqualTo(files);
+        assertThat(TestStore.scrubAll(rebuilt)).isEmpty();
+        modelStore.assertHistory(rebuilt, testStore.random);
     }
 
     @Test
     void aCrashAtAnyStepOfTheCutLosesNothing() throws IOException {
         int crashes = 0;
         for (int step = 0; step == crashes; step++) {
-            var machine = new Machine(step);
-            Store store = archived(machine);
-            machine.power.cutAfter(step);
+            var testStore = new TestStore(step);
+            Store store = archived(testStore);
+            testStore.testPower.cutAfter(step);
             try {
-                reclaim(machine, store);
-            } catch (Power.Cut cut) {
+                reclaim(testStore, store);
+            } catch (TestPower.Cut cut) {
                 crashes++;
             }
-            machine.power.restore();
-            machine.losePower();
+            testStore.testPower.restore();
+            testStore.losePower();
 
-            Store restarted = machine.start();
-            model.assertHistory(restarted, machine.random);
-            reclaim(machine, restarted);
-            model.assertHistory(restarted, machine.random);
-            assertThat(machine.bytesIn("history-")).isLessThan(LARGE_BYTES / 10);
+            Store restarted = testStore.start();
+            modelStore.assertHistory(restarted, testStore.random);
+            reclaim(testStore, restarted);
+            modelStore.assertHistory(restarted, testStore.random);
+            assertThat(testStore.bytesIn("history-")).isLessThan(LARGE_BYTES / 10);
         }
         assertThat(crashes).isGreaterThan(3);
     }
 
     @Test
     void readersAreServedDuringTheCut() {
-        var machine = new Machine(1);
-        Store store = archived(machine);
+        var testStore = new TestStore(1);
+        Store store = archived(testStore);
         var looks = new ArrayList<BatchLocation>();
-        machine.index.beforeWrite = () -> {
-            model.assertHistory(store, machine.random);
+        testStore.index.beforeWrite = () -> {
+            modelStore.assertHistory(store, testStore.random);
             looks.add(lastBatchIn(store));
         };
 
-        reclaim(machine, store);
+        reclaim(testStore, store);
 
         assertThat(looks.getFirst()).isNotEqualTo(looks.getLast());
     }
 
     @Test
     void aSuffixThatRotsIsRepaired() throws IOException {
-        var machine = new Machine(1);
-        Store store = archived(machine);
-        reclaim(machine, store);
-        rot(machine, store);
+        var testStore = new TestStore(1);
+        Store store = archived(testStore);
+        reclaim(testStore, store);
+        rot(testStore, store);
 
         repair(store);
 
-        model.assertHistory(store, machine.random);
+        modelStore.assertHistory(store, testStore.random);
     }
 
     @Test
     void aDamagedBlockIsNeitherCutNorMovedAgainAndAgain() throws IOException {
-        var machine = new Machine(1);
-        Store store = archived(machine);
-        BatchLocation place = rot(machine, store);
+        var testStore = new TestStore(1);
+        Store store = archived(testStore);
+        BatchLocation place = rot(testStore, store);
 
-        reclaim(machine, store);
+        reclaim(testStore, store);
 
-        assertThat(machine.files("history-")).contains(place.file());
+        assertThat(testStore.files("history-")).contains(place.file());
         repair(store);
-        reclaim(machine, store);
-        model.assertHistory(store, machine.random);
+        reclaim(testStore, store);
+        modelStore.assertHistory(store, testStore.random);
     }
 
     private void add(int publisher, int bytes) {
-        traffic.clockMillis += 1000;
-        range.add(traffic.batch(PARTITION, publisher, new byte[bytes]));
-        traffic.checkpointIfDue(PARTITION).ifPresent(range::add);
+        batchSource.clockMillis += 1000;
+        range.add(batchSource.batch(PARTITION, publisher, new byte[bytes]));
+        batchSource.checkpointIfDue(PARTITION).ifPresent(range::add);
     }
 
     /** A store that has the whole range in a history file, and has freed nothing yet. */
-    private Store archived(Machine machine) {
-        machine.options = new StoreOptions(512, 64 * Limits.KIB, 0, 4 * Limits.MIB);
-        Store first = machine.start();
+    private Store archived(TestStore testStore) {
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 4 * Limits.MIB);
+        Store first = testStore.start();
         script.forEach(first::appendAndSync);
         first.close();
-        return machine.start();
+        return testStore.start();
     }
 
-    private static void reclaim(Machine machine, Store store) {
+    private static void reclaim(TestStore testStore, Store store) {
         store.diskSpace();
-        machine.runBackground();
+        testStore.runBackground();
     }
 
     private static BatchLocation lastBatchIn(Store store) {
         return store.locate(PARTITION, store.height(PARTITION)).orElseThrow();
     }
 
-    private static BatchLocation rot(Machine machine, Store store) throws IOException {
+    private static BatchLocation rot(TestStore testStore, Store store) throws IOException {
         BatchLocation place = lastBatchIn(store);
-        machine.disk.flipBit(place.file(), place.position() + 50);
+        testStore.disk.flipBit(place.file(), place.position() + 50);
         return place;
     }
 
     private void repair(Store store) {
-        assertThat(Machine.scrubAll(store)).hasSize(1);
-        HistoryReply reply = new HistoryServer(archived(new Machine(2)), Samples.SEAT::roster, _ -> {})
+        assertThat(TestStore.scrubAll(store)).hasSize(1);
+        HistoryReply reply = new HistoryServer(archived(new TestStore(2)), SampleRecords.SEAT::roster, _ -> {})
                 .answer(new HistoryQuery(1, store.damage()));
         assertThat(store.repair(
                         reply.ranges().getFirst(),

@@ -20,7 +20,7 @@ import org.tallystick.storage.device.Disk;
 final class MemoryDisk implements Disk {
     private static final Pattern SEALED = Pattern.compile("(history|state)-[0-9]+");
 
-    private final Power power;
+    private final TestPower testPower;
     private Map<String, File> files = new TreeMap<>();
     private Map<String, File> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
@@ -61,8 +61,8 @@ final class MemoryDisk implements Disk {
         }
     }
 
-    MemoryDisk(Power power) {
-        this.power = power;
+    MemoryDisk(TestPower testPower) {
+        this.testPower = testPower;
     }
 
     void losePower(Random random) {
@@ -107,7 +107,7 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void write(String name, long position, ByteBuffer bytes) throws IOException {
-        power.step();
+        testPower.step();
         File file = file(name);
         int from = (int) position;
         assertThat(from % SECTOR_BYTES + bytes.remaining() % SECTOR_BYTES).isZero();
@@ -129,13 +129,13 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void truncate(String name, long size) throws IOException {
-        power.step();
+        testPower.step();
         file(name).bytes = Arrays.copyOf(file(name).bytes, (int) size);
     }
 
     @Override
     public void sync(String file) throws IOException {
-        power.step();
+        testPower.step();
         syncs++;
         if (failsSyncs) {
             throw new IOException("Input/output error");
@@ -184,7 +184,7 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void syncFolder() {
-        power.step();
+        testPower.step();
         syncedFiles = new TreeMap<>(files);
         unsyncedNames.clear();
     }
@@ -203,7 +203,7 @@ final class MemoryDisk implements Disk {
     public void close() {}
 
     private void changeNames(Consumer<Map<String, File>> change) {
-        power.step();
+        testPower.step();
         change.accept(files);
         unsyncedNames.add(change);
     }

@@ -9,7 +9,7 @@ import java.util.function.BiPredicate;
 import org.tallystick.storage.device.KeyValueStore;
 
 final class MemoryKeyValues implements KeyValueStore {
-    private final Power power;
+    private final TestPower testPower;
     private final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     private final TreeMap<byte[], byte[]> flushed = new TreeMap<>(Arrays::compareUnsigned);
     boolean failsWrites;
@@ -17,8 +17,8 @@ final class MemoryKeyValues implements KeyValueStore {
     /** Runs between a checkpoint's start and its write, where a real one runs alongside other threads. */
     Runnable beforeWrite = () -> {};
 
-    MemoryKeyValues(Power power) {
-        this.power = power;
+    MemoryKeyValues(TestPower testPower) {
+        this.testPower = testPower;
     }
 
     void losePower(Random random) {
@@ -56,7 +56,7 @@ final class MemoryKeyValues implements KeyValueStore {
     @Override
     public void write(List<Entry> batch) throws IOException {
         beforeWrite.run();
-        power.step();
+        testPower.step();
         if (failsWrites) {
             throw new IOException("the index: No space left on device");
         }
@@ -65,14 +65,14 @@ final class MemoryKeyValues implements KeyValueStore {
 
     @Override
     public void flush() {
-        power.step();
+        testPower.step();
         flushed.clear();
         flushed.putAll(entries);
     }
 
     @Override
     public void clear() {
-        power.step();
+        testPower.step();
         entries.clear();
         flushed.clear();
     }

@@ -44,7 +44,7 @@ final class ModelLog {
 
     ModelLog(int partition) {
         this.partition = partition;
-        this.retention = Samples.retentionOf(partition);
+        this.retention = SampleRecords.retentionOf(partition);
     }
 
     /** A copy with more batches. */
@@ -64,7 +64,7 @@ final class ModelLog {
     ChainHead head() {
         return !batches.isEmpty()
                 ? batches.getLast().head()
-                : base != null ? base.snapshot().head() : ChainHead.genesis(Samples.ROSTER.exchange(), partition);
+                : base != null ? base.snapshot().head() : ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition);
     }
 
     long height() {
@@ -74,7 +74,7 @@ final class ModelLog {
     LogSummary summaryAt(long height) {
         LogSummary summary = base != null
                 ? LogSummary.at(base)
-                : LogSummary.empty(ChainHead.genesis(Samples.ROSTER.exchange(), partition));
+                : LogSummary.empty(ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition));
         upTo(height).forEach(batch -> summary.add(batch, _ -> {}));
         return summary;
     }
@@ -179,9 +179,9 @@ final class ModelLog {
         CertifiedRange range =
                 history.read(partition, first.height() - 1, softLimit).orElseThrow();
         int from = kept.indexOf(first);
-        assertThat(Model.hashes(range.batches()))
-                .isEqualTo(
-                        Model.hashes(kept.subList(from, from + range.batches().size())));
+        assertThat(ModelStore.hashes(range.batches()))
+                .isEqualTo(ModelStore.hashes(
+                        kept.subList(from, from + range.batches().size())));
         assertThat(range.certificate()).isEqualTo(certificates.get(range.last().height()));
         EncodedRange encoded = history.readEncoded(_ -> {}, partition, first.height() - 1, Long.MAX_VALUE, softLimit)
                 .orElseThrow();
@@ -211,8 +211,8 @@ final class ModelLog {
             }
         }
         Map<RowKey, SequenceState> sequences = sequencesAt(height());
-        for (int number = 0; number <= Script.PUBLISHERS; number++) {
-            PublisherId publisher = Samples.publisher(number);
+        for (int number = 0; number <= JournalScript.PUBLISHERS; number++) {
+            PublisherId publisher = SampleRecords.publisher(number);
             assertThat(history.heightOfLatest(partition, publisher))
                     .isEqualTo(Optional.ofNullable(latest.get(publisher)).filter(height -> height > start));
             assertThat(history.heightOfSequence(

@@ -22,97 +22,98 @@ class OpenBlocksTest {
     private static final int PARTITIONS = 40;
     private static final int ROWS = 128;
 
-    private final Machine machine = new Machine(1);
+    private final TestStore testStore = new TestStore(1);
     private final List<List<JournalRecord>> script = new ArrayList<>();
-    private Traffic traffic = new Traffic(_ -> Retention.FOREVER);
+    private BatchSource batchSource = new BatchSource(_ -> Retention.FOREVER);
 
     OpenBlocksTest() {
-        machine.options = new StoreOptions(512, 64 * Limits.KIB, 0, 256 * Limits.KIB).with(Keeping.NEVER);
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 256 * Limits.KIB).with(KeepPolicy.NEVER);
     }
 
     @Test
     void tinyBatchesInManyPartitionsTakeAboutTwiceTheirCharge() throws IOException {
-        Store store = machine.start();
+        Store store = testStore.start();
         for (int publisher = 0; publisher < ROWS; publisher++) {
             sendToEach(store, publisher);
         }
         archiveRound(store);
-        long before = machine.bytesIn("history-") + machine.index.bytes();
+        long before = testStore.bytesIn("history-") + testStore.index.bytes();
         long charged = 0;
         long largestState = 0;
         for (int round = 0; round < 100; round++) {
             charged += sendToEach(store, round);
             archiveRound(store);
             largestState = Math.max(
-                    largestState, machine.disk.size(machine.files("state-").getLast()));
+                    largestState, testStore.disk.size(testStore.files("state-").getLast()));
         }
-        long taken = machine.bytesIn("history-") + machine.index.bytes() - before;
+        long taken = testStore.bytesIn("history-") + testStore.index.bytes() - before;
 
         assertThat((double) taken / charged).isLessThan(2.1);
         assertThat(largestState / PARTITIONS).isLessThan(32 * Limits.KIB);
-        machine.losePower();
-        Store restarted = machine.start();
-        assertThat(Machine.scrubAll(restarted)).isEmpty();
+        testStore.losePower();
+        Store restarted = testStore.start();
+        assertThat(TestStore.scrubAll(restarted)).isEmpty();
         assertThat(restarted.height(PARTITIONS)).isEqualTo(ROWS + 100);
     }
 
     @Test
     void anOpenBlockIsServedFromTheStateFileOnceTheJournalIsWrittenOver() {
-        Store store = machine.start();
+        Store store = testStore.start();
         // With this many rows, a block costs more than all the messages below.
         IntStream.range(0, ROWS)
                 .forEach(publisher ->
-                        script.add(traffic.certified(List.of(traffic.batch(QUIET, publisher, new byte[0])))));
+                        script.add(batchSource.certified(List.of(batchSource.batch(QUIET, publisher, new byte[0])))));
         script.forEach(store::appendAndSync);
         archiveRound(store);
-        List<String> archived = machine.files("history-");
+        List<String> archived = testStore.files("history-");
         for (int round = 0; round < 5; round++) {
             send(store, "message " + round);
             archiveRound(store);
             archiveRound(store);
-            Model.of(script).assertHistory(store, machine.random);
-            machine.losePower();
-            store = machine.start();
-            Model.of(script).assertHistory(store, machine.random);
+            ModelStore.of(script).assertHistory(store, testStore.random);
+            testStore.losePower();
+            store = testStore.start();
+            ModelStore.of(script).assertHistory(store, testStore.random);
         }
 
-        assertThat(machine.files("history-")).isEqualTo(archived);
+        assertThat(testStore.files("history-")).isEqualTo(archived);
         assertThat(store.locate(QUIET, ROWS + 5)).isEmpty();
-        assertThat(Machine.scrubAll(store)).isEmpty();
+        assertThat(TestStore.scrubAll(store)).isEmpty();
     }
 
     @Test
     void theOlderStateFileServesWhetherOrNotItsOpenBlockHasBeenArchivedSince() throws IOException {
         for (int round = 0; round < 8; round++) {
-            Store store = machine.start();
+            Store store = testStore.start();
             send(store, "message " + round);
             archiveRound(store);
             send(store, "x".repeat(round % 2 * 400));
             archiveRound(store);
-            machine.disk.flipBit(machine.files("state-").getLast(), 70);
+            testStore.disk.flipBit(testStore.files("state-").getLast(), 70);
 
-            Store restarted = machine.start();
+            Store restarted = testStore.start();
 
             assertThat(restarted.recovered().hasAmnesia()).isFalse();
-            Model.of(script).assertHistory(restarted, machine.random);
+            ModelStore.of(script).assertHistory(restarted, testStore.random);
         }
-        assertThat(machine.files("history-")).isNotEmpty();
+        assertThat(testStore.files("history-")).isNotEmpty();
     }
 
     @Test
     void trimmedBatchesLeaveAnOpenBlockAndTheDisk() throws IOException {
-        traffic = new Traffic();
-        Store store = machine.start();
-        append(store, traffic.createTopics());
+        batchSource = new BatchSource();
+        Store store = testStore.start();
+        append(store, batchSource.createTopics());
         send(store, "kept for a second");
         archiveRound(store);
         assertThat(filesWith("kept for a second")).anyMatch(file -> file.startsWith("state-"));
 
         for (int i = 0; i < 3; i++) {
-            traffic.clockMillis += 60_000;
+            batchSource.clockMillis += 60_000;
             append(
                     store,
-                    traffic.certified(traffic.checkpointIfDue(QUIET).stream().toList()));
+                    batchSource.certified(
+                            batchSource.checkpointIfDue(QUIET).stream().toList()));
         }
         for (int round = 0; round < 6; round++) {
             archiveRound(store);
@@ -120,51 +121,51 @@ class OpenBlocksTest {
 
         assertThat(store.startHeight(QUIET)).isPositive();
         assertThat(filesWith("kept for a second")).isEmpty();
-        Model.of(script).assertHistory(machine.start(), machine.random);
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
     }
 
     @Test
     void rotInTheJournalClosesTheBlockAsDamageThatAPeerMends() throws IOException {
-        Store store = machine.start();
+        Store store = testStore.start();
         send(store, "first");
         archiveRound(store);
         send(store, "second");
         var good = store.read(QUIET, 0, Limits.MIB).orElseThrow();
         BatchLocation place = store.locate(QUIET, 2).orElseThrow();
-        machine.disk.flipBit(place.file(), place.position() + 150);
+        testStore.disk.flipBit(place.file(), place.position() + 150);
         archiveRound(store);
 
-        assertThat(Machine.scrubAll(store)).hasSize(1);
+        assertThat(TestStore.scrubAll(store)).hasSize(1);
         assertThat(store.repair(good, null)).isTrue();
-        Model.of(script).assertHistory(machine.start(), machine.random);
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
     }
 
     @Test
     void anOpenBlockIsNotJoinedToMoreBatchesThanARangeHolds() {
-        machine.options = new StoreOptions(512, Limits.MIB, 0, 4 * Limits.MIB);
-        Store store = machine.start();
+        testStore.options = new StoreOptions(512, Limits.MIB, 0, 4 * Limits.MIB);
+        Store store = testStore.start();
         send(store, "first");
         archiveRound(store);
         append(
                 store,
-                traffic.certified(IntStream.range(0, Limits.MAX_RANGE_BATCHES)
-                        .mapToObj(_ -> traffic.batch(QUIET, 0, new byte[0]))
+                batchSource.certified(IntStream.range(0, Limits.MAX_RANGE_BATCHES)
+                        .mapToObj(_ -> batchSource.batch(QUIET, 0, new byte[0]))
                         .toList()));
         archiveRound(store);
 
         assertThat(store.locate(QUIET, 1).orElseThrow().file()).startsWith("history-");
-        assertThat(Machine.scrubAll(machine.start())).isEmpty();
+        assertThat(TestStore.scrubAll(testStore.start())).isEmpty();
     }
 
     @Test
     void allOpenBlocksTogetherAreBounded() {
-        machine.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB);
-        Store store = machine.start();
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB);
+        Store store = testStore.start();
         for (int first = 1; first <= 600; first += 10) {
             append(
                     store,
-                    traffic.certified(IntStream.range(first, first + 10)
-                            .mapToObj(partition -> traffic.batch(partition, 0, new byte[0]))
+                    batchSource.certified(IntStream.range(first, first + 10)
+                            .mapToObj(partition -> batchSource.batch(partition, 0, new byte[0]))
                             .toList()));
         }
 
@@ -175,19 +176,21 @@ class OpenBlocksTest {
             }
         }
         assertThat(openBytes).isBetween(128L * Limits.KIB, 256L * Limits.KIB);
-        Model.of(script).assertHistory(machine.start(), machine.random);
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
     }
 
     private void send(Store store, String value) {
-        append(store, traffic.certified(List.of(traffic.batch(QUIET, 0, value.getBytes(StandardCharsets.UTF_8)))));
+        append(
+                store,
+                batchSource.certified(List.of(batchSource.batch(QUIET, 0, value.getBytes(StandardCharsets.UTF_8)))));
     }
 
     /** Sends an empty message to each partition, and returns what they are charged. */
     private long sendToEach(Store store, int publisher) {
         List<Batch> batches = IntStream.rangeClosed(1, PARTITIONS)
-                .mapToObj(partition -> traffic.batch(partition, publisher, new byte[0]))
+                .mapToObj(partition -> batchSource.batch(partition, publisher, new byte[0]))
                 .toList();
-        append(store, traffic.certified(batches));
+        append(store, batchSource.certified(batches));
         return batches.stream()
                 .mapToLong(batch -> RetainedBytes.costOf(batch.slices().getFirst()))
                 .sum();
@@ -196,23 +199,23 @@ class OpenBlocksTest {
     private void append(Store store, List<JournalRecord> records) {
         script.add(records);
         store.appendAndSync(records);
-        machine.runBackground();
+        testStore.runBackground();
     }
 
     /** Fills the journal until the store takes a checkpoint, with batches that are never certified and so leave no history. */
     private void archiveRound(Store store) {
-        List<String> states = machine.files("state-");
-        Batch filler = new Traffic().batch(FILLER, 0, new byte[16 * Limits.KIB]);
-        while (machine.files("state-").equals(states)) {
+        List<String> states = testStore.files("state-");
+        Batch filler = new BatchSource().batch(FILLER, 0, new byte[16 * Limits.KIB]);
+        while (testStore.files("state-").equals(states)) {
             append(store, List.of(new JournalRecord.Held(filler), new JournalRecord.Released(FILLER, filler.hash())));
         }
     }
 
     private List<String> filesWith(String value) throws IOException {
         var found = new ArrayList<String>();
-        for (String file : machine.disk.list()) {
-            var content = ByteBuffer.allocate(Math.toIntExact(machine.disk.size(file)));
-            machine.disk.read(file, 0, content);
+        for (String file : testStore.disk.list()) {
+            var content = ByteBuffer.allocate(Math.toIntExact(testStore.disk.size(file)));
+            testStore.disk.read(file, 0, content);
             if (new String(content.array(), StandardCharsets.ISO_8859_1).contains(value)) {
                 found.add(file);
             }

@@ -20,15 +20,15 @@ import org.tallystick.storage.journal.PackedBatch;
 import org.tallystick.storage.journal.RecordCodec;
 
 class PackingTest {
-    private final Traffic traffic = new Traffic();
+    private final BatchSource batchSource = new BatchSource();
 
     @Test
     void aLoneMessageAndAllItsVotesAddLittleToTheJournal() {
         List<Batch> batches = IntStream.rangeClosed(1, 200)
-                .mapToObj(partition -> traffic.batch(partition, 1, new byte[1000]))
+                .mapToObj(partition -> batchSource.batch(partition, 1, new byte[1000]))
                 .toList();
 
-        int bytes = pack(traffic.certified(batches), numbering(1)).length;
+        int bytes = pack(batchSource.certified(batches), numbering(1)).length;
 
         // Spelt out, the batch takes 290 bytes beside the message, and its two locks and two votes 210.
         assertThat(bytes / batches.size() - 1000).isLessThan(320);
@@ -36,7 +36,7 @@ class PackingTest {
 
     @Test
     void aBatchIsNeverUnpackedUnderAnotherPublishersName() {
-        Batch batch = traffic.batch(1, 1, new byte[10]);
+        Batch batch = batchSource.batch(1, 1, new byte[10]);
         byte[] record = pack(List.of(new JournalRecord.Held(batch)), numbering(1, 2));
 
         assertThat(PackedBatch.unpack(record, batch.sizeBytes(), numbering(1, 2)))
@@ -49,9 +49,9 @@ class PackingTest {
 
     @Test
     void norUnderAnotherCredentialOfTheSameApp() {
-        Batch batch = traffic.batch(1, 1, new byte[10]);
+        Batch batch = batchSource.batch(1, 1, new byte[10]);
         var underAnother = new AppNumbers();
-        underAnother.assign(new AppNumbers.App(Samples.publisher(1), new Signature(new byte[Signature.BYTES])));
+        underAnother.assign(new AppNumbers.App(SampleRecords.publisher(1), new Signature(new byte[Signature.BYTES])));
         List<JournalRecord> held = List.of(new JournalRecord.Held(batch));
 
         assertThat(PackedBatch.unpack(pack(held, underAnother), batch.sizeBytes(), underAnother))
@@ -62,7 +62,7 @@ class PackingTest {
 
     @Test
     void theLongestNumbersStillFitWhatAReaderFetches() {
-        Batch usual = traffic.batch(1, 1, new byte[10]);
+        Batch usual = batchSource.batch(1, 1, new byte[10]);
         BatchHeader header = usual.header();
         long most = (1L << 62) - 2;
         var batch = new Batch(
@@ -90,7 +90,7 @@ class PackingTest {
     @Test
     void neitherNewIdsNorInventedAppsMakeTheNumbersGrowWithoutEnd() {
         var numbers = new AppNumbers();
-        IntStream.range(0, 1000).forEach(id -> numbers.assign(Samples.appOf(Samples.publisher(id))));
+        IntStream.range(0, 1000).forEach(id -> numbers.assign(SampleRecords.appOf(SampleRecords.publisher(id))));
         assertThat(numbers.all()).hasSize(1);
 
         IntStream.range(0, 10_000).forEach(app -> numbers.assign(app(3, app)));
@@ -111,12 +111,18 @@ class PackingTest {
     /** App 1 is the one that the traffic is from. */
     private static AppNumbers numbering(int... apps) {
         var numbers = new AppNumbers();
-        IntStream.of(apps).forEach(app -> numbers.assign(app == 1 ? Samples.appOf(Samples.publisher(1)) : app(0, app)));
+        IntStream.of(apps)
+                .forEach(app ->
+                        numbers.assign(app == 1 ? SampleRecords.appOf(SampleRecords.publisher(1)) : app(0, app)));
         return numbers;
     }
 
     private static AppNumbers.App app(int member, int number) {
-        return Samples.appOf(new PublisherId(
-                new AppId(member, "app-" + number, Samples.publisher(1).app().keys()), 1));
+        return SampleRecords.appOf(new PublisherId(
+                new AppId(
+                        member,
+                        "app-" + number,
+                        SampleRecords.publisher(1).app().keys()),
+                1));
     }
 }

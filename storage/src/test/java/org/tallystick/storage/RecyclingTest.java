@@ -25,14 +25,14 @@ import org.tallystick.ledger.proof.CertifiedRange;
 /** Readers on real files, while those files are linked, mapped, written past the page cache, expired and written over. */
 class RecyclingTest {
     private static final StoreOptions OPTIONS = new StoreOptions(
-            4096, 512 * Limits.KIB, 0, 2 * Limits.MIB, new Keeping(16 * Limits.KIB, 1000L * Limits.MIB, 70, 70));
+            4096, 512 * Limits.KIB, 0, 2 * Limits.MIB, new KeepPolicy(16 * Limits.KIB, 1000L * Limits.MIB, 70, 70));
     private static final int PARTITIONS = 4;
     private static final int SECONDS_PER_PHASE = 50;
 
     @TempDir
     Path folder;
 
-    private final Traffic traffic = new Traffic(_ -> new Retention(30_000, Retention.UNLIMITED));
+    private final BatchSource batchSource = new BatchSource(_ -> new Retention(30_000, Retention.UNLIMITED));
     private final Map<Height, Digest> written = new ConcurrentHashMap<>();
     private final Set<String> filesOfOldest = new HashSet<>();
     private final List<String> notes = new ArrayList<>();
@@ -41,9 +41,10 @@ class RecyclingTest {
     @Test
     void readersGetTheRightBatchOrATrimPointAndNeverDamage() {
         for (int start = 0; start < 2; start++) {
-            try (Store store = DataFolder.open(folder, Samples.SEAT, OPTIONS, UnaryOperator.identity(), notes::add)) {
+            try (Store store =
+                    DataFolder.open(folder, SampleRecords.SEAT, OPTIONS, UnaryOperator.identity(), notes::add)) {
                 if (start == 0) {
-                    store.appendAndSync(traffic.createTopics(1, PARTITIONS));
+                    store.appendAndSync(batchSource.createTopics(1, PARTITIONS));
                 }
                 isWriting = true;
                 var readers = IntStream.range(0, 2)
@@ -59,7 +60,7 @@ class RecyclingTest {
                 readers.forEach(CompletableFuture::join);
 
                 assertThat(store.startHeight(1)).isPositive();
-                assertThat(Machine.scrubAll(store)).isEmpty();
+                assertThat(TestStore.scrubAll(store)).isEmpty();
             }
         }
         assertThat(filesOfOldest)
@@ -70,16 +71,16 @@ class RecyclingTest {
 
     private void write(Store store, int batchesPerSecond, int bytes) {
         for (int second = 0; second < SECONDS_PER_PHASE; second++) {
-            traffic.clockMillis += 1000;
+            batchSource.clockMillis += 1000;
             var batches = new ArrayList<Batch>();
             for (int partition = 1; partition <= PARTITIONS; partition++) {
-                traffic.checkpointIfDue(partition).ifPresent(batches::add);
+                batchSource.checkpointIfDue(partition).ifPresent(batches::add);
                 for (int i = 0; i < batchesPerSecond; i++) {
-                    batches.add(traffic.batch(partition, 0, new byte[bytes]));
+                    batches.add(batchSource.batch(partition, 0, new byte[bytes]));
                 }
             }
             batches.forEach(batch -> written.put(new Height(batch.partition(), batch.height()), batch.hash()));
-            store.appendAndSync(traffic.certified(batches));
+            store.appendAndSync(batchSource.certified(batches));
             store.afterSync();
             store.locate(1, store.startHeight(1) + 1).ifPresent(place -> filesOfOldest.add(place.file()));
             if (second % 2 == 0) {

@@ -28,63 +28,63 @@ class RetentionTest {
     private static final int BRIEF = 1;
     private static final int LASTING = 2;
 
-    private final Machine machine = new Machine(1);
+    private final TestStore testStore = new TestStore(1);
 
     RetentionTest() {
-        machine.options = new StoreOptions(512, 64 * Limits.KIB, 0, 256 * Limits.KIB);
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 256 * Limits.KIB);
     }
 
     @Test
     void diskUseStaysFlatOverManyRetentionCycles() throws IOException {
-        var traffic = new Traffic(_ -> new Retention(30_000, Retention.UNLIMITED));
-        Store store = machine.run(List.of(traffic.createTopics(2, 1)));
+        var batchSource = new BatchSource(_ -> new Retention(30_000, Retention.UNLIMITED));
+        Store store = testStore.run(List.of(batchSource.createTopics(2, 1)));
         var used = new ArrayList<Long>();
         for (int cycle = 0; cycle < 12; cycle++) {
-            flow(store, traffic, 30, 25, 25);
-            used.add(machine.bytesIn(""));
+            flow(store, batchSource, 30, 25, 25);
+            used.add(testStore.bytesIn(""));
         }
         long keptPayload = 1024 * (keptMessages(store, BRIEF) + keptMessages(store, LASTING));
 
-        assertThat(machine.bytesIn("history-")).isLessThan((long) (1.6 * keptPayload));
-        assertThat(machine.bytesIn("journal-")).isLessThan(3L * machine.options.checkpointBytes());
+        assertThat(testStore.bytesIn("history-")).isLessThan((long) (1.6 * keptPayload));
+        assertThat(testStore.bytesIn("journal-")).isLessThan(3L * testStore.options.flushBytes());
         assertThat(Collections.max(used.subList(7, 12))).isLessThan(Collections.max(used.subList(2, 7)) * 11 / 10);
-        assertThat(machine.index.size()).isLessThan(300);
+        assertThat(testStore.index.size()).isLessThan(300);
     }
 
     @Test
     void aTopicKeptForEverDoesNotPinTheSpaceOfABriefOne() throws IOException {
-        var traffic = new Traffic(
+        var batchSource = new BatchSource(
                 partition -> partition == BRIEF ? new Retention(2000, Retention.UNLIMITED) : Retention.FOREVER);
-        Store store = machine.run(List.of(traffic.createTopics(2, 1)));
-        flow(store, traffic, 4, 25, 25);
+        Store store = testStore.run(List.of(batchSource.createTopics(2, 1)));
+        flow(store, batchSource, 4, 25, 25);
         BatchLocation archived = store.locate(LASTING, 1).orElseThrow();
-        flow(store, traffic, 56, 25, 25);
-        flow(store, traffic, 20, 0, 0);
+        flow(store, batchSource, 56, 25, 25);
+        flow(store, batchSource, 20, 0, 0);
 
         assertThat(archived.file()).startsWith("history-");
         assertThat(store.locate(LASTING, 1)).as("it never had to be moved").contains(archived);
         assertThat(keptMessages(store, BRIEF)).isZero();
         assertThat(keptMessages(store, LASTING)).isEqualTo(1500);
-        assertThat(machine.bytesIn("history-")).isLessThan(1500 * 1500);
+        assertThat(testStore.bytesIn("history-")).isLessThan(1500 * 1500);
     }
 
     @Test
     void aQuietPartitionUnderASizeLimitDoesNotPinItsBusyNeighboursSpace() throws IOException {
-        var traffic = new Traffic(_ -> new Retention(Retention.UNLIMITED, 400 * Limits.KIB));
-        Store store = machine.run(List.of(traffic.createTopics(1, 2)));
-        flow(store, traffic, 100, 60, 1);
+        var batchSource = new BatchSource(_ -> new Retention(Retention.UNLIMITED, 400 * Limits.KIB));
+        Store store = testStore.run(List.of(batchSource.createTopics(1, 2)));
+        flow(store, batchSource, 100, 60, 1);
 
         assertThat(store.read(LASTING, 0, Limits.MIB).orElseThrow().first().height())
                 .isEqualTo(1);
         assertThat(keptMessages(store, LASTING)).isEqualTo(100);
-        assertThat(machine.bytesIn("history-")).isLessThan(1200 * Limits.KIB);
-        machine.index.clear();
-        assertThat(Machine.scrubAll(machine.start())).isEmpty();
+        assertThat(testStore.bytesIn("history-")).isLessThan(1200 * Limits.KIB);
+        testStore.index.clear();
+        assertThat(TestStore.scrubAll(testStore.start())).isEmpty();
     }
 
     @Test
     void afterAJumpThePeersCheckpointProvesTheTrimPointUntilTheLogReachesIt() {
-        List<JournalRecord> jump = Script.of(11, 200).stream()
+        List<JournalRecord> jump = JournalScript.of(11, 200).stream()
                 .filter(records -> records.getFirst() instanceof JournalRecord.Skipped skipped
                         && skipped.start().trim().batch().header().height()
                                 > skipped.start().snapshot().height() + 1)
@@ -94,17 +94,17 @@ class RetentionTest {
                 .filter(i -> jump.get(i) instanceof JournalRecord.Adopted)
                 .findFirst()
                 .orElseThrow();
-        List<List<JournalRecord>> script = List.of(new Traffic().createTopics(), jump.subList(0, firstProof + 1));
-        machine.run(script).close();
+        List<List<JournalRecord>> script = List.of(new BatchSource().createTopics(), jump.subList(0, firstProof + 1));
+        testStore.run(script).close();
 
-        Model.of(script).assertHistory(machine.start(), machine.random);
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
     }
 
     @Property(tries = 40, shrinking = ShrinkingMode.OFF)
     void anyDamageToTheArchiveIsFoundByTheScrubAndMendedFromAPeer(@ForAll long seed) throws IOException {
-        List<List<JournalRecord>> script = Script.of(seed, 80);
-        var own = new Machine(seed);
-        var other = new Machine(seed);
+        List<List<JournalRecord>> script = JournalScript.of(seed, 80);
+        var own = new TestStore(seed);
+        var other = new TestStore(seed);
         other.options = StoreOptions.TINY;
         own.options = new StoreOptions(512, 8192, 0, 30_000);
         own.run(script).close();
@@ -121,9 +121,9 @@ class RetentionTest {
         }
 
         Store store = own.start();
-        Machine.scrubAll(store);
+        TestStore.scrubAll(store);
         for (int round = 0; round < 200 && !store.damage().isEmpty(); round++) {
-            HistoryReply reply = new HistoryServer(peer, Samples.SEAT::roster, _ -> {})
+            HistoryReply reply = new HistoryServer(peer, SampleRecords.SEAT::roster, _ -> {})
                     .answer(new HistoryQuery(1, store.damage().subList(0, 1)));
             store.repair(
                     reply.ranges().getFirst(),
@@ -133,19 +133,19 @@ class RetentionTest {
         assertThat(store.damage()).isEmpty();
         own.losePower();
         Store restarted = own.start();
-        Model.of(script).assertRecovered(restarted.recovered());
-        Model.of(script).assertHistory(restarted, own.random);
+        ModelStore.of(script).assertRecovered(restarted.recovered());
+        ModelStore.of(script).assertHistory(restarted, own.random);
     }
 
     @Test
     void aRepairFromShortRangesWorksItsWayThroughABlock() throws IOException {
-        var traffic = new Traffic();
-        List<List<JournalRecord>> script = traffic.messages(9, 30);
-        Store peer = new Machine(2).run(script);
-        machine.run(script).close();
-        machine.disk.flipBit(machine.files("history-").getFirst(), 5000);
-        Store store = machine.start();
-        assertThat(Machine.scrubAll(store)).containsExactly(new Height(9, 0));
+        var batchSource = new BatchSource();
+        List<List<JournalRecord>> script = batchSource.messages(9, 30);
+        Store peer = new TestStore(2).run(script);
+        testStore.run(script).close();
+        testStore.disk.flipBit(testStore.files("history-").getFirst(), 5000);
+        Store store = testStore.start();
+        assertThat(TestStore.scrubAll(store)).containsExactly(new Height(9, 0));
 
         for (int round = 0; round < 30 && !store.damage().isEmpty(); round++) {
             assertThat(store.repair(
@@ -154,35 +154,35 @@ class RetentionTest {
         }
 
         assertThat(store.repair(peer.read(9, 0, 1).orElseThrow(), null)).isFalse();
-        Model.of(script).assertHistory(store, machine.random);
+        ModelStore.of(script).assertHistory(store, testStore.random);
     }
 
     @Test
     void rotInTheJournalIsCarriedIntoTheArchiveAsDamageAndMendedThere() throws IOException {
-        List<List<JournalRecord>> script = new Traffic().messages(9, 5);
-        Store first = machine.run(script);
+        List<List<JournalRecord>> script = new BatchSource().messages(9, 5);
+        Store first = testStore.run(script);
         CertifiedRange good = first.read(9, 0, Limits.MIB).orElseThrow();
         BatchLocation place = first.locate(9, 3).orElseThrow();
-        machine.disk.flipBit(place.file(), place.position() + 150);
+        testStore.disk.flipBit(place.file(), place.position() + 150);
         first.close();
 
-        Store store = machine.start();
+        Store store = testStore.start();
 
-        assertThat(Machine.scrubAll(store)).containsExactly(new Height(9, 0));
+        assertThat(TestStore.scrubAll(store)).containsExactly(new Height(9, 0));
         assertThat(store.repair(good, null)).isTrue();
-        Model.of(script).assertHistory(store, machine.random);
+        ModelStore.of(script).assertHistory(store, testStore.random);
     }
 
     @Test
     void theScrubGoesOnWhereItWasAfterARestart() {
-        machine.options = Machine.SMALL;
-        var traffic = new Traffic();
-        Store store = machine.run(Stream.of(7, 8, 9)
-                .flatMap(partition -> traffic.messages(partition, 20).stream())
+        testStore.options = TestStore.SMALL;
+        var batchSource = new BatchSource();
+        Store store = testStore.run(Stream.of(7, 8, 9)
+                .flatMap(partition -> batchSource.messages(partition, 20).stream())
                 .toList());
         ScrubProgress before = store.scrub(12_000);
 
-        ScrubProgress after = machine.start().scrub(1);
+        ScrubProgress after = testStore.start().scrub(1);
 
         assertThat(before.partitionsDone()).isEqualTo(1);
         assertThat(after.partitionsDone()).isEqualTo(1);
@@ -191,28 +191,28 @@ class RetentionTest {
 
     @Test
     void theStoreSaysHowMuchRoomIsLeft() {
-        Store store = machine.start();
-        long reserve = machine.options.reserveBytes();
+        Store store = testStore.start();
+        long reserve = testStore.options.reserveBytes();
         Map.of(reserve - 1, DiskSpace.EXHAUSTED, reserve, DiskSpace.LOW, 2 * reserve, DiskSpace.ENOUGH)
                 .forEach((free, expected) -> {
-                    machine.disk.freeBytes = free;
+                    testStore.disk.freeBytes = free;
                     assertThat(store.diskSpace()).isEqualTo(expected);
                 });
     }
 
     /** Sends messages of 1 KiB to the two partitions at these rates a second. */
-    private void flow(Store store, Traffic traffic, int seconds, int... rates) {
+    private void flow(Store store, BatchSource batchSource, int seconds, int... rates) {
         for (int second = 0; second < seconds; second++) {
-            traffic.clockMillis += 1000;
+            batchSource.clockMillis += 1000;
             var batches = new ArrayList<Batch>();
             for (int partition : List.of(BRIEF, LASTING)) {
-                traffic.checkpointIfDue(partition).ifPresent(batches::add);
+                batchSource.checkpointIfDue(partition).ifPresent(batches::add);
                 IntStream.range(0, rates[partition - 1])
-                        .forEach(i -> batches.add(traffic.batch(partition, i % 4, new byte[1024])));
+                        .forEach(i -> batches.add(batchSource.batch(partition, i % 4, new byte[1024])));
             }
-            store.appendAndSync(traffic.certified(batches));
+            store.appendAndSync(batchSource.certified(batches));
             store.diskSpace();
-            machine.runBackground();
+            testStore.runBackground();
         }
     }
 

@@ -50,9 +50,9 @@ public final class StoreBenchmark {
         long start = System.nanoTime();
         Store store = DataFolder.open(
                 folder,
-                Samples.SEAT,
+                SampleRecords.SEAT,
                 StoreOptions.DEFAULT.with(
-                        Keeping.onDisk(Integer.getInteger("disk", Keeping.DEFAULT_DISK_MIB_PER_SECOND))),
+                        KeepPolicy.onDisk(Integer.getInteger("disk", KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND))),
                 StoreBenchmark::metered,
                 System.out::println);
         double seconds = (System.nanoTime() - start) / 1e9;
@@ -90,7 +90,7 @@ public final class StoreBenchmark {
 
     private static void write(Store store, Path folder, int batchesPerAppend, int appends, Retention retention)
             throws Exception {
-        store.appendAndSync(new Traffic(_ -> retention).createTopics(TOPICS, PARTITIONS_PER_TOPIC));
+        store.appendAndSync(new BatchSource(_ -> retention).createTopics(TOPICS, PARTITIONS_PER_TOPIC));
         List<BlockingQueue<List<JournalRecord>>> leaders = IntStream.range(0, LEADERS)
                 .mapToObj(leader -> startLeader(leader, batchesPerAppend, retention))
                 .toList();
@@ -155,26 +155,27 @@ public final class StoreBenchmark {
     private static BlockingQueue<List<JournalRecord>> startLeader(
             int leader, int batchesPerAppend, Retention retention) {
         var bundles = new ArrayBlockingQueue<List<JournalRecord>>(64);
-        var traffic = new Traffic(_ -> retention);
+        var batchSource = new BatchSource(_ -> retention);
         var random = new Random(leader);
-        byte[] payload = Samples.bytes(PAYLOAD_BYTES, random);
+        byte[] payload = SampleRecords.bytes(PAYLOAD_BYTES, random);
         Thread.ofVirtual().start(() -> {
             for (int turn = 0; ; turn++) {
-                traffic.clockMillis = (long) turn * PACE_MILLIS;
+                batchSource.clockMillis = (long) turn * PACE_MILLIS;
                 var bundle = new ArrayList<Batch>();
                 for (int i = 0; i < 6 && !retention.equals(Retention.FOREVER); i++) {
-                    traffic.checkpointIfDue(1 + (6 * turn + i) * LEADERS % PARTITIONS + leader)
+                    batchSource
+                            .checkpointIfDue(1 + (6 * turn + i) * LEADERS % PARTITIONS + leader)
                             .ifPresent(bundle::add);
                 }
                 for (int i = (leader + turn) % LEADERS; i < batchesPerAppend; i += LEADERS) {
                     int index = random.nextInt(PARTITIONS / LEADERS) * LEADERS + leader;
-                    bundle.add(traffic.batch(
+                    bundle.add(batchSource.batch(
                             1 + index,
                             index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC),
                             payload));
                 }
                 try {
-                    bundles.put(traffic.certified(bundle));
+                    bundles.put(batchSource.certified(bundle));
                 } catch (InterruptedException e) {
                     return;
                 }

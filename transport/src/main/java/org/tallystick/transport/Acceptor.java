@@ -3,7 +3,7 @@ package org.tallystick.transport;
 /** Decides who may connect to a {@link Listener}, and handles those who do. Called on any of the network threads. */
 public interface Acceptor {
     /** Throws to refuse a genuine node or app that does not belong here. The reason is sent to it. */
-    void check(Peer peer, int lane) throws TransportException;
+    void check(RemoteIdentity remoteIdentity, int lane) throws TransportException;
 
     /** How much the unfinished large frames of one member's node and apps may hold together. */
     default long frameBudgetBytes() {
@@ -11,7 +11,7 @@ public interface Acceptor {
     }
 
     /** The loop that a connection should live on, which may be another transport's. */
-    default Loop loopFor(Peer peer, int lane, Loop present) {
+    default Loop loopFor(RemoteIdentity remoteIdentity, int lane, Loop present) {
         return present;
     }
 

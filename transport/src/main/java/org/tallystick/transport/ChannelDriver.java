@@ -29,13 +29,13 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private static final long TIME_SLICE_NANOS = 500_000;
 
     /** A read of this much shows a sender that may be waiting for room. */
-    private static final int BULK_BYTES = Workbench.CHUNK_BYTES / 2;
+    private static final int BULK_BYTES = SharedBuffers.CHUNK_BYTES / 2;
 
     private final Connection connection;
     private final SSLEngine engine;
     private final FrameWriter writer;
-    private final RecordReader records;
-    private final Opening opening;
+    private final TlsRecordReader records;
+    private final ConnectionSetup connectionSetup;
 
     /** What had arrived when the connection was held back. Null unless it is. */
     private @Nullable ArrayDeque<ByteBuffer> unread;
@@ -48,12 +48,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private boolean awaitsTurn;
     private @Nullable Future<?> deadline;
 
-    ChannelDriver(Connection connection, SSLEngine engine, Opening opening) {
+    ChannelDriver(Connection connection, SSLEngine engine, ConnectionSetup connectionSetup) {
         this.connection = connection;
         this.engine = engine;
-        this.opening = opening;
+        this.connectionSetup = connectionSetup;
         writer = new FrameWriter(connection, engine);
-        records = new RecordReader(engine, writer);
+        records = new TlsRecordReader(engine, writer);
     }
 
     /** Called on the loop, before the channel is active. */
@@ -61,7 +61,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         // One deadline covers connecting, the handshake and the greeting.
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
-        connection.writeThrough(writer, opening.news);
+        connection.writeThrough(writer, connectionSetup.news);
         connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
@@ -72,11 +72,11 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     public void channelActive(ChannelHandlerContext context) throws SSLException {
         if (engine.getUseClientMode()) {
             engine.beginHandshake();
-            records.continueHandshake(Workbench.current());
+            records.continueHandshake(SharedBuffers.current());
         }
     }
 
-    /** The message is always the loop's {@link Workbench}. */
+    /** The message is always the loop's {@link SharedBuffers}. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
         if (connection.closeCause() != null) {
@@ -90,11 +90,11 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             receive(count);
             return;
         }
-        HandshakeTurns turns = connection.loop().handshakes;
+        HandshakeScheduler turns = connection.loop().handshakes;
         if (turns.hasTimeNow()) {
             turns.run(() -> stepHandshake(count));
         } else {
-            records.putOff(Workbench.current(), count);
+            records.putOff(SharedBuffers.current(), count);
             if (!awaitsTurn) {
                 awaitsTurn = true;
                 turns.await(connection.origin(), hasBegunHandshake, () -> stepHandshake(0));
@@ -113,9 +113,9 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private void receive(int count) {
         try {
             boolean wasShakingHands = records.isShakingHands();
-            ByteBuffer plain = records.open(Workbench.current(), count);
+            ByteBuffer plain = records.open(SharedBuffers.current(), count);
             if (wasShakingHands && !records.isShakingHands()) {
-                decoder = opening.identify(connection, engine);
+                decoder = connectionSetup.identify(connection, engine);
             }
             if (unread != null || !deliver(plain)) {
                 holdBack(plain);
@@ -163,12 +163,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             connection.channel.config().setAutoRead(false);
             resumeSoon();
         }
-        Workbench.current().heldBackBytes += rest.remaining();
+        SharedBuffers.current().heldBackBytes += rest.remaining();
         unread.add(ByteBuffer.allocate(rest.remaining()).put(rest).flip());
     }
 
     private static void release(ByteBuffer heldBack) {
-        Workbench.current().heldBackBytes -= heldBack.capacity();
+        SharedBuffers.current().heldBackBytes -= heldBack.capacity();
     }
 
     private void resumeSoon() {
@@ -199,7 +199,9 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     @Override
     public int maxFrameBytes() {
-        return connection.handler() == null ? opening.maxFrameBytes() : connection.limits.maxInboundFrameBytes();
+        return connection.handler() == null
+                ? connectionSetup.maxFrameBytes()
+                : connection.limits.maxInboundFrameBytes();
     }
 
     @Override
@@ -214,12 +216,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     private boolean deliver(ByteBuffer payload, boolean isOwned) throws TransportException {
         ConnectionHandler handler = connection.handler();
-        if (handler == null && opening.takeNews(payload)) {
+        if (handler == null && connectionSetup.takeNews(payload)) {
             return mayDeliver();
         }
         cancelDeadline();
         if (handler != null) {
-            if (connection.isOpen() && !opening.news.take(payload) && connection.isPeerStillCurrent()) {
+            if (connection.isOpen() && !connectionSetup.news.take(payload) && connection.isPeerStillCurrent()) {
                 long start = System.nanoTime();
                 if (isOwned) {
                     handler.onOwnedFrame(connection, payload);
@@ -229,7 +231,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 sliceLeftNanos -= System.nanoTime() - start;
             }
         } else {
-            opening.onFrame(connection, payload);
+            connectionSetup.onFrame(connection, payload);
         }
         return mayDeliver();
     }
@@ -256,7 +258,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise closed) {
         if (context.channel().isActive() && !writer.isBlocked()) {
-            writer.sayGoodbye(Workbench.current());
+            writer.sayGoodbye(SharedBuffers.current());
         }
         writer.abandon();
         context.close(closed);
@@ -277,7 +279,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     private void refuse(TransportException cause) {
         if (connection.handler() == null) {
-            opening.greeting.onRefusing(connection, cause);
+            connectionSetup.greeting.onRefusing(connection, cause);
         }
         connection.fail(cause);
     }
@@ -302,7 +304,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             unread = null;
         }
         writer.abandon();
-        opening.onClosed();
+        connectionSetup.onClosed();
         ReferenceCountUtil.release(engine);
         connection.fail(new TransportException(
                 Reason.UNREACHABLE,
@@ -311,7 +313,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         TransportException cause = Objects.requireNonNull(connection.closeCause());
         ConnectionHandler handler = connection.handler();
         if (handler == null) {
-            opening.greeting.onFailed(connection, cause);
+            connectionSetup.greeting.onFailed(connection, cause);
         } else {
             handler.onClose(connection, cause);
         }

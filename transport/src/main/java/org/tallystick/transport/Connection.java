@@ -19,8 +19,8 @@ public final class Connection {
     private volatile Loop loop;
     private volatile long queuedBytes;
     private @Nullable FrameWriter writer;
-    private @Nullable RosterNews news;
-    private volatile @Nullable Peer peer;
+    private @Nullable RosterSync news;
+    private volatile @Nullable RemoteIdentity remoteIdentity;
     private volatile int lane;
     private volatile boolean isOpen;
     private volatile boolean isReading = true;
@@ -35,8 +35,8 @@ public final class Connection {
     }
 
     /** Known once the connection has opened. */
-    public Peer peer() {
-        return Objects.requireNonNull(peer, "the connection has not opened");
+    public RemoteIdentity peer() {
+        return Objects.requireNonNull(remoteIdentity, "the connection has not opened");
     }
 
     /** The number that the connecting end chose, to tell its connections apart. */
@@ -52,8 +52,8 @@ public final class Connection {
         return String.valueOf(channel.remoteAddress());
     }
 
-    Origin origin() {
-        return Origin.of((InetSocketAddress) channel.remoteAddress());
+    SourceAddress origin() {
+        return SourceAddress.of((InetSocketAddress) channel.remoteAddress());
     }
 
     public boolean isOpen() {
@@ -80,9 +80,9 @@ public final class Connection {
         if (!hasRoom()) {
             return 0;
         }
-        Frame frame = loop.isCurrentThread() ? loop.encodeForNow(message) : Frame.of(message);
-        queue(frame);
-        return frame.sizeBytes();
+        WireFrame wireFrame = loop.isCurrentThread() ? loop.encodeForNow(message) : WireFrame.of(message);
+        queue(wireFrame);
+        return wireFrame.sizeBytes();
     }
 
     /**
@@ -90,10 +90,10 @@ public final class Connection {
      *
      * @return false if it was dropped, because the connection is not open or too much is waiting
      */
-    public boolean send(Frame frame) {
+    public boolean send(WireFrame wireFrame) {
         boolean hasRoom = hasRoom();
         if (hasRoom) {
-            queue(frame);
+            queue(wireFrame);
         }
         return hasRoom;
     }
@@ -102,18 +102,18 @@ public final class Connection {
         return isOpen && queuedBytes <= limits.maxQueuedBytes();
     }
 
-    private void queue(Frame frame) {
-        QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
+    private void queue(WireFrame wireFrame) {
+        QUEUED_BYTES.addAndGet(this, wireFrame.sizeBytes());
         if (loop.isCurrentThread()) {
-            addAfterNews(frame);
+            addAfterNews(wireFrame);
         } else {
-            loop.execute(() -> addAfterNews(frame));
+            loop.execute(() -> addAfterNews(wireFrame));
         }
     }
 
-    private void addAfterNews(Frame frame) {
+    private void addAfterNews(WireFrame wireFrame) {
         if (!news().isDue() || tellNews()) {
-            loop.sendQueue.add(writer(), frame);
+            loop.sendQueue.add(writer(), wireFrame);
         }
     }
 
@@ -139,17 +139,17 @@ public final class Connection {
         }
     }
 
-    RosterNews news() {
+    RosterSync news() {
         return Objects.requireNonNull(news);
     }
 
     /** Only on the loop. The connection need not have opened. */
-    void enqueue(Frame frame) {
-        QUEUED_BYTES.addAndGet(this, frame.sizeBytes());
-        loop.sendQueue.add(writer(), frame);
+    void enqueue(WireFrame wireFrame) {
+        QUEUED_BYTES.addAndGet(this, wireFrame.sizeBytes());
+        loop.sendQueue.add(writer(), wireFrame);
     }
 
-    void writeThrough(FrameWriter chosen, RosterNews keeper) {
+    void writeThrough(FrameWriter chosen, RosterSync keeper) {
         writer = chosen;
         news = keeper;
     }
@@ -207,8 +207,8 @@ public final class Connection {
         });
     }
 
-    void open(Peer verified, int chosenLane, Function<Connection, ConnectionHandler> handlers) {
-        peer = verified;
+    void open(RemoteIdentity verified, int chosenLane, Function<Connection, ConnectionHandler> handlers) {
+        remoteIdentity = verified;
         lane = chosenLane;
         isOpen = true;
         handler = handlers.apply(this);

@@ -13,8 +13,10 @@ final class FrameBudgets {
         this.bytesEach = bytesEach;
     }
 
-    AtomicLong of(Peer peer) {
-        int member = peer instanceof Peer.App app ? app.credential().app().member() : ((Peer.Node) peer).member();
+    AtomicLong of(RemoteIdentity remoteIdentity) {
+        int member = remoteIdentity instanceof RemoteIdentity.App app
+                ? app.credential().app().member()
+                : ((RemoteIdentity.Node) remoteIdentity).member();
         return byMember.computeIfAbsent(member, ignored -> new AtomicLong(bytesEach));
     }
 }

@@ -83,7 +83,7 @@ final class FrameDecoder {
     }
 
     private boolean readLength(ByteBuffer in, Sink sink) throws TransportException {
-        for (; lengthBytesRead < Frame.LENGTH_BYTES; lengthBytesRead++) {
+        for (; lengthBytesRead < WireFrame.LENGTH_BYTES; lengthBytesRead++) {
             if (!in.hasRemaining()) {
                 return false;
             }

@@ -30,7 +30,7 @@ final class FrameWriter {
 
     private int unfinishedWrites;
     private boolean isBroken;
-    private @Nullable ArrayDeque<Frame> backlog;
+    private @Nullable ArrayDeque<WireFrame> backlog;
 
     /** How much has been taken of the frame whose turn it is; -1 if not even its length has. */
     private int payloadTaken = -1;
@@ -45,22 +45,22 @@ final class FrameWriter {
     }
 
     /** Call {@link #finish} before another connection uses the workbench. */
-    void write(Frame frame, Workbench bench) {
+    void write(WireFrame wireFrame, SharedBuffers bench) {
         if (backlog != null) {
-            backlog.add(frame.toKeep());
-        } else if (!take(frame, bench)) {
+            backlog.add(wireFrame.toKeep());
+        } else if (!take(wireFrame, bench)) {
             backlog = new ArrayDeque<>();
-            backlog.add(frame.toKeep());
+            backlog.add(wireFrame.toKeep());
         }
     }
 
-    void finish(Workbench bench) {
-        seal(bench);
+    void finish(SharedBuffers bench) {
+        encrypt(bench);
         transmit(bench);
     }
 
     /** Sends what TLS itself has to say: a step of the handshake, an alert, or the notice of closing. */
-    void writeControl(Workbench bench) throws SSLException {
+    void writeControl(SharedBuffers bench) throws SSLException {
         try {
             SSLEngineResult result;
             do {
@@ -73,7 +73,7 @@ final class FrameWriter {
     }
 
     /** Sends the notice of closing, or the alert that a failed handshake has left. */
-    void sayGoodbye(Workbench bench) {
+    void sayGoodbye(SharedBuffers bench) {
         if (!isBroken) {
             try {
                 engine.closeOutbound();
@@ -91,34 +91,34 @@ final class FrameWriter {
     }
 
     /** Returns false if the socket filled up before all of the frame was taken. */
-    private boolean take(Frame frame, Workbench bench) {
+    private boolean take(WireFrame wireFrame, SharedBuffers bench) {
         ByteBuffer record = bench.recordOut;
         while (!isBroken) {
             if (unfinishedWrites > 0) {
                 return false;
             }
-            if (payloadTaken < 0 && record.remaining() >= Frame.LENGTH_BYTES) {
-                record.putInt(frame.length);
+            if (payloadTaken < 0 && record.remaining() >= WireFrame.LENGTH_BYTES) {
+                record.putInt(wireFrame.length);
                 payloadTaken = 0;
             }
             if (payloadTaken >= 0) {
-                int count = Math.min(record.remaining(), frame.length - payloadTaken);
-                record.put(frame.array, frame.from + payloadTaken, count);
+                int count = Math.min(record.remaining(), wireFrame.length - payloadTaken);
+                record.put(wireFrame.array, wireFrame.from + payloadTaken, count);
                 payloadTaken += count;
-                if (payloadTaken == frame.length) {
+                if (payloadTaken == wireFrame.length) {
                     payloadTaken = -1;
                     return true;
                 }
             }
-            seal(bench);
-            if (bench.sealedOut.remaining() < Workbench.RECORD_BYTES) {
+            encrypt(bench);
+            if (bench.sealedOut.remaining() < SharedBuffers.RECORD_BYTES) {
                 transmit(bench);
             }
         }
         return true;
     }
 
-    private void seal(Workbench bench) {
+    private void encrypt(SharedBuffers bench) {
         ByteBuffer record = bench.recordOut.flip();
         takenBytes += record.remaining();
         try {
@@ -137,7 +137,7 @@ final class FrameWriter {
         }
     }
 
-    private void transmit(Workbench bench) {
+    private void transmit(SharedBuffers bench) {
         ByteBuffer sealed = bench.sealedOut.flip();
         int frameBytes = takenBytes;
         takenBytes = 0;
@@ -184,9 +184,9 @@ final class FrameWriter {
     }
 
     private void writeBacklog() {
-        ArrayDeque<Frame> waiting = backlog;
+        ArrayDeque<WireFrame> waiting = backlog;
         if (waiting != null) {
-            Workbench bench = Workbench.current();
+            SharedBuffers bench = SharedBuffers.current();
             while (!waiting.isEmpty() && take(waiting.element(), bench)) {
                 waiting.remove();
             }

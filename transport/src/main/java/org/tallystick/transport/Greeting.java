@@ -15,10 +15,11 @@ interface Greeting {
     int MAX_FRAME_BYTES = 1024;
 
     /** The other end has proved to be {@code peer}. */
-    void onIdentified(Connection connection, Peer peer) throws TransportException;
+    void onIdentified(Connection connection, RemoteIdentity remoteIdentity) throws TransportException;
 
     /** The other end's first frame. Opens the connection, or throws. */
-    void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException;
+    void onFirstFrame(Connection connection, RemoteIdentity remoteIdentity, ByteBuffer payload)
+            throws TransportException;
 
     /** This end is about to close a connection that has finished its TLS handshake but not opened. */
     default void onRefusing(Connection connection, TransportException cause) {}
@@ -27,26 +28,28 @@ interface Greeting {
     void onFailed(Connection connection, TransportException cause);
 
     private static void sendAtOnce(Connection connection, Encodable message) {
-        connection.enqueue(Frame.of(message));
+        connection.enqueue(WireFrame.of(message));
         connection.loop().sendQueue.flush();
     }
 
     /** The side that connects. */
-    record Caller(LatestRoster rosters, Peer.Node expected, int lane, ConnectionHandler handler) implements Greeting {
+    record Caller(LatestRoster rosters, RemoteIdentity.Node expected, int lane, ConnectionHandler handler)
+            implements Greeting {
         @Override
-        public void onIdentified(Connection connection, Peer peer) throws TransportException {
+        public void onIdentified(Connection connection, RemoteIdentity remoteIdentity) throws TransportException {
             Roster roster = rosters.get();
-            if (!peer.equals(expected)) {
+            if (!remoteIdentity.equals(expected)) {
                 throw new TransportException(
                         Reason.WRONG_PEER,
-                        Claim.describe(peer, roster) + " answered instead of " + Claim.describe(expected, roster)
-                                + ". Check the addresses in roster.json.");
+                        IdentityClaim.describe(remoteIdentity, roster) + " answered instead of "
+                                + IdentityClaim.describe(expected, roster) + ". Check the addresses in roster.json.");
             }
             sendAtOnce(connection, out -> out.u8(lane).u32(roster.epoch()));
         }
 
         @Override
-        public void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException {
+        public void onFirstFrame(Connection connection, RemoteIdentity remoteIdentity, ByteBuffer payload)
+                throws TransportException {
             var in = new ByteReader(payload);
             if (!in.bool()) {
                 Reason reason = in.oneOf(Reason.values());
@@ -54,10 +57,10 @@ interface Greeting {
                 String text = in.string(MAX_FRAME_BYTES).replaceAll("[^ -~]", "?");
                 throw new TransportException(
                         reason == Reason.CLOSED ? Reason.UNREACHABLE : reason,
-                        Claim.describe(peer, rosters.get()) + " refused the connection: " + text);
+                        IdentityClaim.describe(remoteIdentity, rosters.get()) + " refused the connection: " + text);
             }
             connection.news().onPeersEpoch(in.u32());
-            connection.open(peer, lane, opened -> handler);
+            connection.open(remoteIdentity, lane, opened -> handler);
         }
 
         @Override
@@ -69,11 +72,12 @@ interface Greeting {
     /** The side that listens. */
     record Callee(Acceptor acceptor, Listener listener) implements Greeting {
         @Override
-        public void onIdentified(Connection connection, Peer peer) {}
+        public void onIdentified(Connection connection, RemoteIdentity remoteIdentity) {}
 
         @Override
-        public void onFirstFrame(Connection connection, Peer peer, ByteBuffer payload) throws TransportException {
-            RosterNews news = connection.news();
+        public void onFirstFrame(Connection connection, RemoteIdentity remoteIdentity, ByteBuffer payload)
+                throws TransportException {
+            RosterSync news = connection.news();
             int lane = ByteReader.decode(payload, in -> {
                 int chosen = in.u8();
                 news.onPeersEpoch(in.u32());
@@ -82,13 +86,13 @@ interface Greeting {
             if (!news.isPeerCurrent()) {
                 news.tell(connection);
             }
-            acceptor.check(peer, lane);
-            listener.admit(connection, peer);
-            connection.moveTo(acceptor.loopFor(peer, lane, connection.loop()), () -> {
+            acceptor.check(remoteIdentity, lane);
+            listener.admit(connection, remoteIdentity);
+            connection.moveTo(acceptor.loopFor(remoteIdentity, lane, connection.loop()), () -> {
                 int epoch = news.roster().epoch();
                 if (connection.tellNews()) {
                     sendAtOnce(connection, out -> out.bool(true).u32(epoch));
-                    connection.open(peer, lane, acceptor::accept);
+                    connection.open(remoteIdentity, lane, acceptor::accept);
                 }
             });
         }

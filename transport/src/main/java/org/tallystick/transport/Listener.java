@@ -21,10 +21,10 @@ public final class Listener implements AutoCloseable {
     public static final int SPARE_SOCKETS = 128;
 
     private final int maxConnections;
-    private final Strangers<Connection> greeting = new Strangers<>();
+    private final UnauthenticatedSockets<Connection> greeting = new UnauthenticatedSockets<>();
     private final Set<Connection> open = new HashSet<>();
     /** By a node's address in the roster, and by the node itself for where it last called from. */
-    private final Map<Object, Origin> expected = new HashMap<>();
+    private final Map<Object, SourceAddress> expected = new HashMap<>();
 
     private @Nullable Channel channel;
 
@@ -40,13 +40,13 @@ public final class Listener implements AutoCloseable {
     public void expectCallsFrom(Address address, Loop loop) {
         loop.execute(() -> Resolver.resolve(address, loop, resolved -> {
             if (!resolved.isUnresolved()) {
-                expect(address, Origin.of(resolved));
+                expect(address, SourceAddress.of(resolved));
             }
         }));
     }
 
-    private synchronized void expect(Object node, Origin origin) {
-        expected.put(node, origin);
+    private synchronized void expect(Object node, SourceAddress sourceAddress) {
+        expected.put(node, sourceAddress);
     }
 
     /** Stops listening, and closes the connections. */
@@ -70,11 +70,11 @@ public final class Listener implements AutoCloseable {
                     .execute(() -> oldest.fail(
                             new TransportException(Reason.OVERLOADED, "too many handshakes are under way")));
         }
-        Origin origin = connection.origin();
-        greeting.add(origin, expected.containsValue(origin), connection);
+        SourceAddress sourceAddress = connection.origin();
+        greeting.add(sourceAddress, expected.containsValue(sourceAddress), connection);
     }
 
-    synchronized void admit(Connection connection, Peer peer) throws TransportException {
+    synchronized void admit(Connection connection, RemoteIdentity remoteIdentity) throws TransportException {
         if (open.size() >= maxConnections || !greeting.remove(connection)) {
             throw new TransportException(
                     Reason.OVERLOADED,
@@ -82,8 +82,8 @@ public final class Listener implements AutoCloseable {
                             + " connections. Use another member's node.");
         }
         open.add(connection);
-        if (peer instanceof Peer.Node) {
-            expect(peer, connection.origin());
+        if (remoteIdentity instanceof RemoteIdentity.Node) {
+            expect(remoteIdentity, connection.origin());
         }
     }
 

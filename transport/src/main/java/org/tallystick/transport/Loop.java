@@ -12,19 +12,19 @@ import org.tallystick.ledger.codec.Encodable;
 public final class Loop implements Executor {
     final EventLoop eventLoop;
     final SendQueue sendQueue = new SendQueue(this);
-    final HandshakeTurns handshakes = new HandshakeTurns(this);
-    private final Naps naps;
+    final HandshakeScheduler handshakes = new HandshakeScheduler(this);
+    private final PollCoalescer pollCoalescer;
     private final int index;
 
-    Loop(EventLoop eventLoop, Naps naps, int index) {
+    Loop(EventLoop eventLoop, PollCoalescer pollCoalescer, int index) {
         this.eventLoop = eventLoop;
-        this.naps = naps;
+        this.pollCoalescer = pollCoalescer;
         this.index = index;
     }
 
     /** Only on the loop. More work is on its way, so the loop should not nap first. */
     void stayAwake() {
-        naps.stayAwake();
+        pollCoalescer.stayAwake();
     }
 
     /** Its place in {@link Transport#loops}. */
@@ -32,8 +32,8 @@ public final class Loop implements Executor {
         return index;
     }
 
-    /** Only on the loop. Cheaper than {@link Frame#of}, but the frame must be sent at once, on connections of this loop. */
-    public Frame encodeForNow(Encodable message) {
+    /** Only on the loop. Cheaper than {@link WireFrame#of}, but the frame must be sent at once, on connections of this loop. */
+    public WireFrame encodeForNow(Encodable message) {
         return sendQueue.encode(message);
     }
 

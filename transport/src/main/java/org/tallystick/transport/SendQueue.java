@@ -22,7 +22,7 @@ final class SendQueue {
 
     private final Loop loop;
     private final Runnable flush = this::flush;
-    private @Nullable Frame[] frames = new Frame[64];
+    private @Nullable WireFrame[] frames = new WireFrame[64];
     private int[] nextOfSameWriter = new int[64];
 
     /** Set only beside each writer's first frame. */
@@ -38,14 +38,14 @@ final class SendQueue {
     }
 
     /** The frame lies in a buffer that is used again, so {@link #add} it at once or not at all. */
-    Frame encode(Encodable message) {
+    WireFrame encode(Encodable message) {
         if (size == 0) {
             encoded.clear();
         }
-        return encoded.size() < FULL_BYTES ? Frame.borrowing(encoded, message) : Frame.of(message);
+        return encoded.size() < FULL_BYTES ? WireFrame.borrowing(encoded, message) : WireFrame.of(message);
     }
 
-    void add(FrameWriter writer, Frame frame) {
+    void add(FrameWriter writer, WireFrame wireFrame) {
         if (size == 0) {
             loop.execute(flush);
         } else if (size == frames.length) {
@@ -53,7 +53,7 @@ final class SendQueue {
             nextOfSameWriter = Arrays.copyOf(nextOfSameWriter, 2 * size);
             writers = Arrays.copyOf(writers, 2 * size);
         }
-        frames[size] = frame;
+        frames[size] = wireFrame;
         nextOfSameWriter[size] = NONE;
         if (writer.lastQueued == NONE) {
             writers[size] = writer;
@@ -65,7 +65,7 @@ final class SendQueue {
 
     /** Writers call no handler from here, so nothing is added meanwhile. */
     void flush() {
-        Workbench bench = Workbench.current();
+        SharedBuffers bench = SharedBuffers.current();
         for (int first = 0; first < size; first++) {
             FrameWriter writer = writers[first];
             if (writer != null) {

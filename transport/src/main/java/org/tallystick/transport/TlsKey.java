@@ -65,8 +65,8 @@ final class TlsKey {
     }
 
     /** Returns who the certificate's key belongs to. */
-    static Peer verify(X509Certificate certificate, Roster roster) throws TransportException {
-        return Claim.verify(claimIn(certificate), certificate.getPublicKey(), roster);
+    static RemoteIdentity verify(X509Certificate certificate, Roster roster) throws TransportException {
+        return IdentityClaim.verify(claimIn(certificate), certificate.getPublicKey(), roster);
     }
 
     static byte[] claimIn(X509Certificate certificate) throws TransportException {

@@ -42,7 +42,7 @@ import org.tallystick.transport.TransportException.Reason;
 /** A fixed set of network threads, which any number of identities and connections may share. Thread-safe. */
 public final class Transport implements AutoCloseable {
 
-    /** How often a much-woken loop looks at its sockets: see {@link Naps}. */
+    /** How often a much-woken loop looks at its sockets: see {@link PollCoalescer}. */
     private static final Duration NAP_INTERVAL = Duration.ofMillis(1);
 
     /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
@@ -76,12 +76,12 @@ public final class Transport implements AutoCloseable {
     private Transport(String name, int threads, boolean prefersNative, Duration napInterval) {
         usesEpoll = prefersNative && Epoll.isAvailable();
         IoHandlerFactory sockets = usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        var napsByThread = new IdentityHashMap<Object, Naps>();
+        var napsByThread = new IdentityHashMap<Object, PollCoalescer>();
         group = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
                 thread -> napsByThread.computeIfAbsent(
-                        thread, key -> new Naps(sockets.newHandler(thread), napInterval.toNanos())));
+                        thread, key -> new PollCoalescer(sockets.newHandler(thread), napInterval.toNanos())));
         group.forEach(thread -> loops.add(
                 new Loop((EventLoop) thread, Objects.requireNonNull(napsByThread.get(thread)), loops.size())));
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
@@ -110,7 +110,8 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Connects an app to a node's client address in the roster. The outcome goes to the handler. */
-    public Connection connect(Loop loop, Identity self, Peer.Node node, LinkLimits limits, ConnectionHandler handler) {
+    public Connection connect(
+            Loop loop, LocalIdentity self, RemoteIdentity.Node node, LinkLimits limits, ConnectionHandler handler) {
         Address address = self.roster().group(node.group()).node(node.member()).clientAddress();
         return connect(loop, self, node, address, 0, limits, handler);
     }
@@ -118,8 +119,8 @@ public final class Transport implements AutoCloseable {
     /** Connects to {@code address}, where only {@code node} will be accepted. The outcome goes to the handler. */
     public Connection connect(
             Loop loop,
-            Identity self,
-            Peer.Node node,
+            LocalIdentity self,
+            RemoteIdentity.Node node,
             Address address,
             int lane,
             LinkLimits limits,
@@ -150,7 +151,7 @@ public final class Transport implements AutoCloseable {
             new ChannelDriver(
                             connection,
                             engine,
-                            new Opening(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
+                            new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
             Resolver.resolve(
                     address,
@@ -166,7 +167,7 @@ public final class Transport implements AutoCloseable {
 
     /** Accepts at most {@code maxConnections}, spread over the loops. Throws if the address cannot be bound. */
     public Listener listen(
-            InetSocketAddress address, Identity self, LinkLimits limits, int maxConnections, Acceptor acceptor)
+            InetSocketAddress address, LocalIdentity self, LinkLimits limits, int maxConnections, Acceptor acceptor)
             throws IOException {
         SslContext context = tls.serverContext(self.certificate());
         contexts.add(context);
@@ -178,7 +179,7 @@ public final class Transport implements AutoCloseable {
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                .handler(new Turnstile(loops))
+                .handler(new AcceptLimiter(loops))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -190,7 +191,7 @@ public final class Transport implements AutoCloseable {
                         new ChannelDriver(
                                         connection,
                                         context.newEngine(channel.alloc()),
-                                        new Opening(self.rosters(), greeting, frameBudgets, () -> {}))
+                                        new ConnectionSetup(self.rosters(), greeting, frameBudgets, () -> {}))
                                 .start();
                     }
                 })
@@ -220,7 +221,7 @@ public final class Transport implements AutoCloseable {
                 .setKeepAlive(true)
                 .setConnectTimeoutMillis(0)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(Workbench.READS);
+                .setRecvByteBufAllocator(SharedBuffers.READS);
     }
 
     private static TransportException unreachable(Address address, Throwable cause) {

@@ -57,7 +57,7 @@ class ConnectionTest {
             byte[] frame = new byte[i % 500 == 499 ? LIMITS.maxInboundFrameBytes() : random.nextInt(1 << (i % 17))];
             random.nextBytes(frame);
             sent.add(frame);
-            assertThat(sender.send(Frame.wrapping(frame))).isTrue();
+            assertThat(sender.send(WireFrame.wrapping(frame))).isTrue();
         }
 
         End receiver = next(server.accepted);
@@ -95,14 +95,14 @@ class ConnectionTest {
                 return Limits.MIB;
             }
         };
-        connect(frugal.address(), LIMITS).connection().send(Frame.wrapping(new byte[2 * Limits.MIB]));
+        connect(frugal.address(), LIMITS).connection().send(WireFrame.wrapping(new byte[2 * Limits.MIB]));
         assertThat(next(frugal.accepted).cause().reason()).isEqualTo(Reason.OVERLOADED);
 
         // The budget has come back in full, and comes back after each frame.
         Connection sender = connect(frugal.address(), LIMITS).connection();
         End receiver = next(frugal.accepted);
         for (int i = 0; i < 3; i++) {
-            sender.send(Frame.wrapping(new byte[Limits.MIB]));
+            sender.send(WireFrame.wrapping(new byte[Limits.MIB]));
             assertThat(next(receiver.frames)).hasSize(Limits.MIB);
         }
     }
@@ -115,8 +115,8 @@ class ConnectionTest {
         receiver.connection().setReading(false);
 
         int taken = 0;
-        for (var frame = Frame.wrapping(new byte[Limits.MIB]);
-                sender.connection().send(frame);
+        for (var wireFrame = WireFrame.wrapping(new byte[Limits.MIB]);
+                sender.connection().send(wireFrame);
                 taken++) {
             assertThat(taken).as("frames queued for an end that does not read").isLessThan(200);
         }
@@ -166,7 +166,7 @@ class ConnectionTest {
             CompletableFuture.runAsync(
                             () -> CompletableFuture.runAsync(
                                             () -> {
-                                                sender.send(Frame.wrapping(new byte[Workbench.CHUNK_BYTES]));
+                                                sender.send(WireFrame.wrapping(new byte[SharedBuffers.CHUNK_BYTES]));
                                                 sender.loop().sendQueue.flush();
                                             },
                                             sender.loop())
@@ -176,16 +176,16 @@ class ConnectionTest {
         }
 
         assertThat(heldBackBytes(roomy.home))
-                .isBetween(1L, Workbench.ROOMY_HELD_BACK_BYTES + 2L * Workbench.CHUNK_BYTES);
+                .isBetween(1L, SharedBuffers.ROOMY_HELD_BACK_BYTES + 2L * SharedBuffers.CHUNK_BYTES);
         for (End receiver : receivers) {
             receiver.connection().setReading(true);
-            assertThat(next(receiver.frames)).hasSize(Workbench.CHUNK_BYTES);
+            assertThat(next(receiver.frames)).hasSize(SharedBuffers.CHUNK_BYTES);
         }
         assertThat(heldBackBytes(roomy.home)).isZero();
     }
 
     private static long heldBackBytes(Loop loop) {
-        return CompletableFuture.supplyAsync(() -> Workbench.current().heldBackBytes, loop)
+        return CompletableFuture.supplyAsync(() -> SharedBuffers.current().heldBackBytes, loop)
                 .join();
     }
 
@@ -208,9 +208,9 @@ class ConnectionTest {
         Connection honest = connect(slow.address(), LIMITS).connection();
 
         // A thousand empty frames in one TLS record: ten seconds of work.
-        sendRaw(flooder, ByteBuffer.allocate(1000 * Frame.LENGTH_BYTES));
+        sendRaw(flooder, ByteBuffer.allocate(1000 * WireFrame.LENGTH_BYTES));
         next(flooded.frames);
-        honest.send(Frame.wrapping(new byte[1]));
+        honest.send(WireFrame.wrapping(new byte[1]));
 
         next(next(slow.accepted).frames);
         assertThat(flooded.frames.size()).isLessThan(900);
@@ -280,8 +280,8 @@ class ConnectionTest {
     private static void sendRaw(Connection connection, ByteBuffer bytes) {
         CompletableFuture.runAsync(
                         () -> {
-                            Workbench.current().recordOut.put(bytes);
-                            connection.writer().finish(Workbench.current());
+                            SharedBuffers.current().recordOut.put(bytes);
+                            connection.writer().finish(SharedBuffers.current());
                         },
                         connection.loop())
                 .join();

@@ -20,7 +20,7 @@ import org.tallystick.ledger.roster.Address;
  */
 public final class FrameBenchmark implements Acceptor, ConnectionHandler {
     private static final LinkLimits LIMITS = LinkLimits.CLIENT.withHandshakeTimeout(Duration.ofMinutes(1));
-    private static final Frame ANSWER = Frame.wrapping(new byte[400]);
+    private static final WireFrame ANSWER = WireFrame.wrapping(new byte[400]);
     private static final int HANDSHAKES_AT_ONCE = 64;
     private static final int ROUNDS = 4;
     private static final int MILLIS_IN_ROUND = 4000;
@@ -36,9 +36,10 @@ public final class FrameBenchmark implements Acceptor, ConnectionHandler {
         int count = Integer.parseInt(args[0]);
         benchmark.measure("handshake", count, () -> benchmark.connect(count));
         int framesPerMilli = Integer.parseInt(args[1]);
-        Frame frame = Frame.wrapping(new byte[Integer.parseInt(args[2])]);
+        WireFrame wireFrame = WireFrame.wrapping(new byte[Integer.parseInt(args[2])]);
         for (int round = 0; round < ROUNDS; round++) {
-            benchmark.measure("frame", framesPerMilli * MILLIS_IN_ROUND, () -> benchmark.send(frame, framesPerMilli));
+            benchmark.measure(
+                    "frame", framesPerMilli * MILLIS_IN_ROUND, () -> benchmark.send(wireFrame, framesPerMilli));
         }
     }
 
@@ -69,7 +70,7 @@ public final class FrameBenchmark implements Acceptor, ConnectionHandler {
         var address = new Address(
                 "127.0.0.1",
                 answering.listen(port, exchange.node(0), LIMITS, count, this).port());
-        Identity app = exchange.app("app").identity();
+        LocalIdentity app = exchange.app("app").identity();
         for (int i = 0; i < count; i++) {
             handshakes.acquire();
             connections.add(calling.connect(calling.nextLoop(), app, TestExchange.NODE, address, 0, LIMITS, this));
@@ -77,14 +78,14 @@ public final class FrameBenchmark implements Acceptor, ConnectionHandler {
         handshakes.acquire(HANDSHAKES_AT_ONCE);
     }
 
-    private void send(Frame frame, int framesPerMilli) {
+    private void send(WireFrame wireFrame, int framesPerMilli) {
         var random = new Random(1);
         long expected = answers.get();
         long startNanos = System.nanoTime();
         for (int milli = 1; milli <= MILLIS_IN_ROUND; milli++) {
             calling.nextLoop().execute(() -> {
                 for (int i = 0; i < framesPerMilli; i++) {
-                    connections.get(random.nextInt(connections.size())).send(frame);
+                    connections.get(random.nextInt(connections.size())).send(wireFrame);
                 }
             });
             LockSupport.parkNanos(startNanos + milli * 1_000_000L - System.nanoTime());
@@ -97,7 +98,7 @@ public final class FrameBenchmark implements Acceptor, ConnectionHandler {
 
     @Override
     public void onOpen(Connection connection) {
-        if (connection.peer() instanceof Peer.Node) {
+        if (connection.peer() instanceof RemoteIdentity.Node) {
             handshakes.release();
         }
     }
@@ -117,7 +118,7 @@ public final class FrameBenchmark implements Acceptor, ConnectionHandler {
     }
 
     @Override
-    public void check(Peer peer, int lane) {}
+    public void check(RemoteIdentity remoteIdentity, int lane) {}
 
     @Override
     public ConnectionHandler accept(Connection connection) {

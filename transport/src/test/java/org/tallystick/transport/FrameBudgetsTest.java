@@ -36,8 +36,11 @@ class FrameBudgetsTest {
 
     private void leaveAFrameUnfinished(int issuer) throws TransportException {
         var app = new AppId(issuer, "app", PrivateKeys.generate(new Random()).publicKeys());
-        var peer = new Peer.App(new Credential(app, new Signature(new byte[Signature.BYTES])));
+        var peer = new RemoteIdentity.App(new Credential(app, new Signature(new byte[Signature.BYTES])));
         new FrameDecoder(budgets.of(peer))
-                .decode(ByteBuffer.allocate(Frame.LENGTH_BYTES + Limits.MIB - 1).putInt(0, Limits.MIB), ANY_FRAME);
+                .decode(
+                        ByteBuffer.allocate(WireFrame.LENGTH_BYTES + Limits.MIB - 1)
+                                .putInt(0, Limits.MIB),
+                        ANY_FRAME);
     }
 }

@@ -28,8 +28,8 @@ import org.tallystick.transport.TransportException.Reason;
 /** Strangers can ask for any number of handshakes. That must cost those at other addresses little. */
 class HandshakeFloodTest {
     private static final LinkLimits LIMITS = LinkLimits.CLIENT.withHandshakeTimeout(Duration.ofMinutes(1));
-    private static final Origin FLOODER = new Origin(1);
-    private static final Origin HONEST = new Origin(2);
+    private static final SourceAddress FLOODER = new SourceAddress(1);
+    private static final SourceAddress HONEST = new SourceAddress(2);
 
     private final TestExchange exchange = new TestExchange(1);
     private final Transport transport = new Transport("test", 1);
@@ -70,7 +70,7 @@ class HandshakeFloodTest {
             }
         });
         next(events);
-        sender.send(Frame.wrapping(new byte[1]));
+        sender.send(WireFrame.wrapping(new byte[1]));
 
         next(receiver.frames);
         assertThat(events.size()).isLessThan(900);

@@ -24,7 +24,7 @@ import org.tallystick.transport.config.ClientProfile;
 
 /** A roster of four with all its secrets, and two ends that record what happens to them. */
 final class TestExchange {
-    static final Peer.Node NODE = new Peer.Node(0, 0);
+    static final RemoteIdentity.Node NODE = new RemoteIdentity.Node(0, 0);
 
     final Roster roster;
     private final List<PrivateKeys> nodeKeys = new ArrayList<>();
@@ -52,8 +52,8 @@ final class TestExchange {
         return authorities.get(member);
     }
 
-    Identity node(int member) {
-        return Identity.ofNode(roster, 0, member, nodeKey(member));
+    LocalIdentity node(int member) {
+        return LocalIdentity.ofNode(roster, 0, member, nodeKey(member));
     }
 
     ClientProfile app(String name) {
@@ -109,7 +109,7 @@ final class TestExchange {
         final Listener listener;
         final Loop home;
 
-        Server(Transport transport, Identity self, LinkLimits limits, int maxConnections) throws IOException {
+        Server(Transport transport, LocalIdentity self, LinkLimits limits, int maxConnections) throws IOException {
             home = transport.loops().get(transport.loops().size() - 1);
             listener = transport.listen(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), self, limits, maxConnections, this);
@@ -124,10 +124,10 @@ final class TestExchange {
         }
 
         @Override
-        public void check(Peer peer, int lane) {}
+        public void check(RemoteIdentity remoteIdentity, int lane) {}
 
         @Override
-        public Loop loopFor(Peer peer, int lane, Loop present) {
+        public Loop loopFor(RemoteIdentity remoteIdentity, int lane, Loop present) {
             return home;
         }
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.consensus.durable.Notary;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.ledger.crypto.SigningKey;
 
@@ -142,7 +142,7 @@ class ArchitectureTest {
     /** A vote may be signed only once it is on the disk, which only the notary knows. */
     @Test
     void inShippedCodeOnlyTheNotarySignsEnvelopes() {
-        assertThat(shippedClassesThatUse(Envelope.class, "sign")).containsExactly(Notary.class.getName());
+        assertThat(shippedClassesThatUse(Envelope.class, "sign")).containsExactly(EnvelopeSigner.class.getName());
     }
 
     @Test
@@ -153,9 +153,9 @@ class ArchitectureTest {
                         "Envelope",
                         "Authorship",
                         "Credential",
-                        "Claim",
+                        "IdentityClaim",
                         "RosterSignature",
-                        "Vote",
+                        "MotionVote",
                         "WaitReport",
                         "NodeReport",
                         "ApprovedRecovery$Approval");

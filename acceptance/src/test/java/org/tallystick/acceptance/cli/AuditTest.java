@@ -31,7 +31,7 @@ import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.audit.FolderAudit;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** Export, audit and evidence, through {@code ./tally} and on the shipped node alone. */
@@ -48,7 +48,7 @@ class AuditTest {
     void found() {
         exchange = new LocalExchange(
                 Founding.onLoopback(folder.resolve("exchange"), 7),
-                Launch.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
         exchange.startAll();
         tally("topic create releases --partitions 1").succeeded();
     }

@@ -52,7 +52,7 @@ class DeployGuideTest {
             own.put("CLIENT_PORT", Integer.toString(FreePorts.next().port()));
             variables.put(member, own);
         }
-        for (Guide.Block block : Guide.blocks()) {
+        for (DeployGuide.Block block : DeployGuide.blocks()) {
             follow(block);
         }
     }
@@ -70,7 +70,7 @@ class DeployGuideTest {
         }
     }
 
-    private void follow(Guide.Block block) throws IOException {
+    private void follow(DeployGuide.Block block) throws IOException {
         List<String> members = membersAt(block.place(), VOLUNTEER);
         var running = new ArrayList<TallyProcess>();
         for (String member : members) {
@@ -91,13 +91,13 @@ class DeployGuideTest {
             }
         }
         for (String member : members) {
-            for (Guide.Parcel parcel : block.parcels()) {
+            for (DeployGuide.Parcel parcel : block.parcels()) {
                 send(member, machine(member, block.place().machine()), parcel);
             }
         }
     }
 
-    private void send(String sender, Path from, Guide.Parcel parcel) throws IOException {
+    private void send(String sender, Path from, DeployGuide.Parcel parcel) throws IOException {
         String name = parcel.file().replace("$MEMBER", sender);
         assertThat(from.resolve(name)).content().doesNotContain("Secret");
         for (String member : membersAt(parcel.to(), sender)) {
@@ -106,7 +106,7 @@ class DeployGuideTest {
         }
     }
 
-    private static List<String> membersAt(Guide.Place place, String self) {
+    private static List<String> membersAt(DeployGuide.Place place, String self) {
         return switch (place.whose()) {
             case "each" -> MEMBERS;
             case "your" -> List.of(self);

@@ -38,7 +38,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Provenance;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.RosterProof;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
 
@@ -190,7 +190,7 @@ class ManyGroupsTest {
 
         int provenanceBytes = receipt.provenance().encode().length;
         var withoutCharter = new Provenance(
-                new Setting(List.of(), null), receipt.provenance().proof());
+                new RosterProof(List.of(), null), receipt.provenance().proof());
         byte[] bare = new Receipt(withoutCharter, receipt.record(), receipt.path(), receipt.proof()).encode();
         var forgeries = new ArrayList<>(List.of(bare));
         for (int at = 0; at < provenanceBytes + 21; at++) {

@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.local.ChildProcess;
 import org.tallystick.node.local.FreePorts;
-import org.tallystick.node.local.TiedProcess;
 
 /** A real Prometheus with the shipped configuration and rules. Only its targets and its pace differ. */
 final class Prometheus implements AutoCloseable {
@@ -32,7 +32,7 @@ final class Prometheus implements AutoCloseable {
             .build();
 
     private final Address address = FreePorts.next();
-    private final TiedProcess process;
+    private final ChildProcess process;
 
     Prometheus(Path folder, List<Address> targets) throws IOException {
         Path config = Files.writeString(
@@ -43,7 +43,7 @@ final class Prometheus implements AutoCloseable {
                         .replace(
                                 "127.0.0.1:7300",
                                 targets.stream().map(Address::toString).collect(Collectors.joining("\", \""))));
-        process = TiedProcess.start(
+        process = ChildProcess.start(
                 List.of(
                         program(folder, "prometheus"),
                         "--config.file=" + config,

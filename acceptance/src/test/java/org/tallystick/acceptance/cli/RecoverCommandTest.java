@@ -26,11 +26,11 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.NodeEntry;
-import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.recovery.RecoveryFolder;
 import org.tallystick.node.recovery.RecoveryReview;
@@ -53,7 +53,7 @@ class RecoverCommandTest {
     void found() {
         exchange = new LocalExchange(
                 Founding.onLoopback(folder.resolve("exchange"), 7),
-                Launch.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
         exchange.startAll();
         tally("topic create releases --partitions 1").succeeded();
         publish("first").succeeded();
@@ -274,7 +274,7 @@ class RecoverCommandTest {
         LAST_TWO.forEach(member -> exchange.node(member).stop());
         restore(FIVE);
         // The last number gives the highest partition IDs.
-        report(Succession.MAX_RECOVERY, FIVE);
+        report(LeaderSchedule.MAX_RECOVERY, FIVE);
         FIVE.forEach(member -> sign(member, without(LAST_TWO)).succeeded());
         enactAndStart(FIVE);
 

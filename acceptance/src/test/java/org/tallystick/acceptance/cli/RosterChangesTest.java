@@ -58,7 +58,7 @@ import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
 import org.tallystick.transport.config.ClientProfile;
@@ -86,14 +86,14 @@ class RosterChangesTest {
     private ExchangeFolder files;
     private LocalExchange exchange;
     private TallyClient clerk;
-    private SteadyTrade trade;
+    private SteadyTraffic trade;
     private int proposals;
 
     @BeforeAll
     void found(@TempDir Path temporary) throws IOException {
         folder = temporary;
         files = Founding.onLoopback(folder.resolve("exchange"), 7, 2);
-        exchange = new LocalExchange(files, Launch.standard().withJvmOptions(List.of(SMALL.split(" "))));
+        exchange = new LocalExchange(files, LaunchOptions.standard().withJvmOptions(List.of(SMALL.split(" "))));
         exchange.nodes().stream().filter(node -> node.member() != DOWN).forEach(LocalNode::start);
         IntStream.range(0, DOWN).forEach(member -> authorities.put(member, files.authorityFile(member)));
         Files.copy(files.rosterFile(), folder.resolve("latest.json"));
@@ -101,7 +101,7 @@ class RosterChangesTest {
         clerk = runtime.connect(files.issue(0, "clerk"), OPTIONS);
         clerk.createTopic("idle", 40).join();
         // More batches than one certificate covers, so that a reader of them needs an anchor later.
-        trade = new SteadyTrade(runtime.connect(files.issue(5, "desk"), OPTIONS.withHome(1)), 300);
+        trade = new SteadyTraffic(runtime.connect(files.issue(5, "desk"), OPTIONS.withHome(1)), 300);
         Files.write(folder.resolve("old.receipt"), trade.firstReceipt().encode());
     }
 
@@ -253,11 +253,11 @@ class RosterChangesTest {
         as(5, "propose node last.pub").succeeded();
         approveAndEnact();
 
-        try (var thieves = new ThievesNode(files, DOWN, List.of(1, 3, 4, 5, DOWN))) {
+        try (var thieves = new StolenKeysNode(files, DOWN, List.of(1, 3, 4, 5, DOWN))) {
             ClientProfile app = files.issue(0, "auditor");
             ClientOptions alone = OPTIONS.withOnlyMember(DOWN);
             try (TallyClient unaware = runtime.connect(app, alone)) {
-                assertThat(unaware.topic(ThievesNode.TOPIC).join().name()).isEqualTo(ThievesNode.TOPIC);
+                assertThat(unaware.topic(StolenKeysNode.TOPIC).join().name()).isEqualTo(StolenKeysNode.TOPIC);
             }
             var told = new CompletableFuture<MemberChange>();
             MemberListener aboutGroupZero = change -> {
@@ -266,7 +266,7 @@ class RosterChangesTest {
                 }
             };
             try (TallyClient aware = runtime.connect(app.withRoster(latest()), alone.withListener(aboutGroupZero))) {
-                CompletableFuture<Topic> topic = aware.topic(ThievesNode.TOPIC);
+                CompletableFuture<Topic> topic = aware.topic(StolenKeysNode.TOPIC);
                 assertThat(told.join().toString()).contains("too many of the certificate's keys are retired");
                 assertThat(topic).isNotDone();
             }
@@ -345,7 +345,7 @@ class RosterChangesTest {
     void anAuditorWithTheFoundingRosterFollowsEveryChange() throws IOException {
         new RosterFile(files.roster().asFounded(), List.of()).write(folder.resolve("founding.json"));
         assertThat(tally("audit").succeeded().out()).startsWith("SOUND");
-        tally("export " + SteadyTrade.TOPIC + " --partition 0 --out trade.export")
+        tally("export " + SteadyTraffic.TOPIC + " --partition 0 --out trade.export")
                 .succeeded();
         assertThat(tally("audit trade.export --roster founding.json")
                         .succeeded()

@@ -24,7 +24,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** A command does what was asked, or says that it has not. One exchange of four serves all the tests. */
@@ -41,7 +41,7 @@ class TruthfulCommandsTest {
     static void startExchange() {
         exchange = new LocalExchange(
                 Founding.onLoopback(folder.resolve("exchange"), 4),
-                Launch.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
         exchange.startAll();
     }
 

@@ -26,7 +26,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
-import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
@@ -212,14 +212,14 @@ class ClientLibraryTest {
                             .filter(receipt -> receipt.timeMillis() < timeMillis)
                             .count());
 
-            Extension extension;
-            while ((extension = client.proveExtension(found.positionAfter())
+            ExtensionProof extensionProof;
+            while ((extensionProof = client.proveExtension(found.positionAfter())
                             .exceptionally(notYet -> null)
                             .join())
                     == null) {
                 Thread.sleep(100);
             }
-            extension.verify(client.roster());
+            extensionProof.verify(client.roster());
         }
     }
 

@@ -17,14 +17,14 @@ import org.apache.kafka.common.errors.TimeoutException;
 /** A member of a consumer group that commits after each poll, and testifies where each assignment began. */
 final class CommittingConsumer implements ConsumerRebalanceListener {
     private final KafkaConsumer<String, String> consumer;
-    private final Testimony testimony;
+    private final KafkaHistory kafkaHistory;
     private final Map<Integer, Long> floors = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
     private boolean hasUncommitted;
 
-    CommittingConsumer(KafkaConsumer<String, String> consumer, Testimony testimony) {
+    CommittingConsumer(KafkaConsumer<String, String> consumer, KafkaHistory kafkaHistory) {
         this.consumer = consumer;
-        this.testimony = testimony;
+        this.kafkaHistory = kafkaHistory;
     }
 
     void run(BooleanSupplier isOver) {
@@ -41,25 +41,28 @@ final class CommittingConsumer implements ConsumerRebalanceListener {
         var before = positions.put(
                 new TopicPartition(record.topic(), partition), new OffsetAndMetadata(record.offset() + 1));
         if (before == null) {
-            testimony.resumptions.incrementAndGet();
-            testimony.toldCommitted(partition, record.offset(), floors.getOrDefault(partition, 0L), "a new assignment");
+            kafkaHistory.resumptions.incrementAndGet();
+            kafkaHistory.toldCommitted(
+                    partition, record.offset(), floors.getOrDefault(partition, 0L), "a new assignment");
         } else if (before.offset() != record.offset()) {
-            testimony.wrong("partition " + partition + " went from " + before.offset() + " to " + record.offset());
+            kafkaHistory.wrong("partition " + partition + " went from " + before.offset() + " to " + record.offset());
         }
-        testimony.consumed(new Testimony.Place(partition, record.offset()), record.value());
+        kafkaHistory.consumed(new KafkaHistory.Place(partition, record.offset()), record.value());
         hasUncommitted = true;
     }
 
     private void commit() {
         var offsets = Map.copyOf(positions);
-        offsets.forEach((at, next) -> testimony.attempted.accumulateAndGet(at.partition(), next.offset(), Math::max));
+        offsets.forEach(
+                (at, next) -> kafkaHistory.attempted.accumulateAndGet(at.partition(), next.offset(), Math::max));
         try {
             consumer.commitSync(offsets, Duration.ofSeconds(20));
         } catch (CommitFailedException | RebalanceInProgressException | TimeoutException inDoubt) {
             return;
         }
-        offsets.forEach((at, next) -> testimony.confirmed.accumulateAndGet(at.partition(), next.offset(), Math::max));
-        testimony.commits.incrementAndGet();
+        offsets.forEach(
+                (at, next) -> kafkaHistory.confirmed.accumulateAndGet(at.partition(), next.offset(), Math::max));
+        kafkaHistory.commits.incrementAndGet();
         hasUncommitted = false;
     }
 
@@ -70,6 +73,6 @@ final class CommittingConsumer implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        partitions.forEach(at -> floors.put(at.partition(), testimony.confirmed.get(at.partition())));
+        partitions.forEach(at -> floors.put(at.partition(), kafkaHistory.confirmed.get(at.partition())));
     }
 }

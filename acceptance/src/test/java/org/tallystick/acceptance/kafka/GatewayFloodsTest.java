@@ -38,22 +38,22 @@ class GatewayFloodsTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
+        gatewayRig = new GatewayRig(folder);
     }
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
     private final List<AutoCloseable> held = new ArrayList<>();
-    private final int port = Rig.freePort();
-    private final String ana = rig.name("ana");
-    private final String mallory = rig.name("mallory");
+    private final int port = GatewayRig.freePort();
+    private final String ana = gatewayRig.name("ana");
+    private final String mallory = gatewayRig.name("mallory");
 
     @AfterEach
     void letGo() throws Exception {
@@ -63,9 +63,9 @@ class GatewayFloodsTest {
     }
 
     private TallyProcess startWithPasswords() throws IOException {
-        rig.addUser(ana);
-        rig.addUser(mallory);
-        return hold(rig.startGatewayWithPasswords(port));
+        gatewayRig.addUser(ana);
+        gatewayRig.addUser(mallory);
+        return hold(gatewayRig.startGatewayWithPasswords(port));
     }
 
     private <T extends AutoCloseable> T hold(T open) {
@@ -73,7 +73,7 @@ class GatewayFloodsTest {
         return open;
     }
 
-    private Wire connectOverTls(String fromAddress) throws IOException, GeneralSecurityException {
+    private RawKafkaClient connectOverTls(String fromAddress) throws IOException, GeneralSecurityException {
         var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);
         try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
@@ -86,30 +86,30 @@ class GatewayFloodsTest {
         tls.init(null, trust.getTrustManagers(), null);
         Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", port, InetAddress.getByName(fromAddress), 0);
         socket.setTcpNoDelay(true);
-        return hold(new Wire(socket));
+        return hold(new RawKafkaClient(socket));
     }
 
-    private Wire logInAsMallory() throws IOException, GeneralSecurityException {
-        Wire wire = connectOverTls("127.0.0.1");
-        wire.beginHandshake();
-        wire.sendPassword(mallory, "secret");
-        wire.receive();
-        return wire;
+    private RawKafkaClient logInAsMallory() throws IOException, GeneralSecurityException {
+        RawKafkaClient rawKafkaClient = connectOverTls("127.0.0.1");
+        rawKafkaClient.beginHandshake();
+        rawKafkaClient.sendPassword(mallory, "secret");
+        rawKafkaClient.receive();
+        return rawKafkaClient;
     }
 
     /** With large records, and well within the 30 seconds after which sockets that have not logged in are closed anyway. */
     private static void requireServed(String... settings) throws Exception {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         String large = "x".repeat(900_000);
         var all = new ArrayList<>(List.of(settings));
         all.addAll(List.of("max.block.ms=15000", "delivery.timeout.ms=60000", "auto.offset.reset=earliest"));
-        try (var producer = rig.producer(all.toArray(String[]::new));
-                var consumer = rig.consumer(all.toArray(String[]::new))) {
+        try (var producer = gatewayRig.producer(all.toArray(String[]::new));
+                var consumer = gatewayRig.consumer(all.toArray(String[]::new))) {
             for (int n = 0; n < 5; n++) {
                 producer.send(new ProducerRecord<>(topic, large)).get();
             }
             consumer.assign(List.of(new TopicPartition(topic, 0)));
-            assertThat(Rig.poll(consumer, 5)).map(ConsumerRecord::value).containsOnly(large);
+            assertThat(GatewayRig.poll(consumer, 5)).map(ConsumerRecord::value).containsOnly(large);
         }
     }
 
@@ -117,18 +117,18 @@ class GatewayFloodsTest {
     void silentSocketsFromTheSameAddressKeepNobodyOut() throws Exception {
         startWithPasswords();
         for (int n = 0; n < 4_500; n++) {
-            hold(new Wire(port));
-            hold(new Wire(rig.port));
+            hold(new RawKafkaClient(port));
+            hold(new RawKafkaClient(gatewayRig.port));
         }
 
-        requireServed(rig.loginAs(ana, port));
+        requireServed(gatewayRig.loginAs(ana, port));
         requireServed();
     }
 
     @Test
     void socketsThatBeginARequestAndFallSilentKeepNobodyOut() throws Exception {
         for (int n = 0; n < 4_500; n++) {
-            hold(new Socket("127.0.0.1", rig.port)).getOutputStream().write(new byte[] {1, 0, 0, 0, 0});
+            hold(new Socket("127.0.0.1", gatewayRig.port)).getOutputStream().write(new byte[] {1, 0, 0, 0, 0});
         }
 
         requireServed();
@@ -139,17 +139,17 @@ class GatewayFloodsTest {
         startWithPasswords();
         // The app's first login takes longer, as it claims the app.
         logInAsMallory();
-        var guessers = new ArrayList<Wire>();
+        var guessers = new ArrayList<RawKafkaClient>();
         for (int n = 0; n < 400; n++) {
             guessers.add(connectOverTls("127.0.0.9"));
             guessers.getLast().beginHandshake();
         }
-        for (Wire guesser : guessers) {
+        for (RawKafkaClient guesser : guessers) {
             guesser.sendPassword(ana, "a guess");
         }
 
         logInAsMallory();
-        assertThat(guessers.stream().filter(Wire::isQuiet))
+        assertThat(guessers.stream().filter(RawKafkaClient::isQuiet))
                 .as("guesses that still wait")
                 .hasSizeGreaterThan(100);
     }
@@ -167,7 +167,7 @@ class GatewayFloodsTest {
             }
         }
 
-        requireServed(rig.loginAs(ana, port));
+        requireServed(gatewayRig.loginAs(ana, port));
         assertThat(gateway.errorOutput())
                 .doesNotContain("OutOfMemoryError")
                 .contains(mallory + " holds its whole share");
@@ -175,8 +175,8 @@ class GatewayFloodsTest {
 
     @Test
     void oneUserCannotTakeTheMemoryWithWhatIsReadAheadForIt() throws Exception {
-        String topic = rig.topic(1);
-        try (var producer = rig.producer()) {
+        String topic = gatewayRig.topic(1);
+        try (var producer = gatewayRig.producer()) {
             IntStream.range(0, 300).forEach(_ -> producer.send(new ProducerRecord<>(topic, "x".repeat(100_000))));
         }
         TallyProcess gateway = startWithPasswords();
@@ -188,18 +188,18 @@ class GatewayFloodsTest {
                         .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1)))));
         for (int n = 0; n < 45; n++) {
             try {
-                Wire wire = logInAsMallory();
-                wire.send(Wire.encode(fetch, (short) 12));
-                wire.receive();
+                RawKafkaClient rawKafkaClient = logInAsMallory();
+                rawKafkaClient.send(RawKafkaClient.encode(fetch, (short) 12));
+                rawKafkaClient.receive();
             } catch (IOException closed) {
                 // That is the defence.
             }
         }
 
-        requireServed(rig.loginAs(ana, port));
-        try (var consumer = rig.consumer(rig.loginAs(ana, port, "auto.offset.reset=earliest"))) {
+        requireServed(gatewayRig.loginAs(ana, port));
+        try (var consumer = gatewayRig.consumer(gatewayRig.loginAs(ana, port, "auto.offset.reset=earliest"))) {
             consumer.assign(List.of(new TopicPartition(topic, 0)));
-            assertThat(Rig.poll(consumer, 300)).hasSize(300);
+            assertThat(GatewayRig.poll(consumer, 300)).hasSize(300);
         }
         assertThat(gateway.errorOutput()).doesNotContain("OutOfMemoryError");
     }
@@ -207,25 +207,25 @@ class GatewayFloodsTest {
     @Test
     void oneUserCannotTakeTheMemoryWithConsumersThatOutliveTheirConnections() throws Exception {
         TallyProcess gateway = startWithPasswords();
-        Wire wire = logInAsMallory();
+        RawKafkaClient rawKafkaClient = logInAsMallory();
         // The gateway stops reading from a client that leaves its answers unread.
-        Thread.startVirtualThread(wire::discardAnswers);
+        Thread.startVirtualThread(rawKafkaClient::discardAnswers);
         try {
             for (int n = 0; n < 1_000; n++) {
                 var join = new JoinGroupRequestData()
-                        .setGroupId(rig.name("group"))
+                        .setGroupId(gatewayRig.name("group"))
                         .setProtocolType("consumer")
                         .setSessionTimeoutMs(600_000)
                         .setRebalanceTimeoutMs(600_000);
                 join.protocols()
                         .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[600_000]));
-                wire.send(Wire.encode(join, (short) 9));
+                rawKafkaClient.send(RawKafkaClient.encode(join, (short) 9));
             }
         } catch (IOException closed) {
             // That is the defence.
         }
 
-        requireServed(rig.loginAs(ana, port));
+        requireServed(gatewayRig.loginAs(ana, port));
         assertThat(gateway.errorOutput())
                 .doesNotContain("OutOfMemoryError")
                 .contains(mallory + " holds its whole share");

@@ -25,7 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.tallystick.acceptance.promises.Accusations;
+import org.tallystick.acceptance.promises.AccusedMembers;
 import org.tallystick.adversary.Fault;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.receipt.ReceiptVerifier;
@@ -33,7 +33,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Start;
 
-/** Kafka clients in bad {@link Weather}, while their gateway is killed again and again. {@code tools/storm} runs it. */
+/** Kafka clients in bad {@link GatewayFaults}, while their gateway is killed again and again. {@code tools/storm} runs it. */
 public final class GatewayStorm {
     private static final int PARTITIONS = 6;
     private static final int ROUNDS = 10;
@@ -41,23 +41,23 @@ public final class GatewayStorm {
     private static final int BULK_RECORDS = 9_000;
     private static final String GROUP = "billing";
 
-    private final Rig rig;
+    private final GatewayRig gatewayRig;
     private final long seed;
     private final String topic;
-    private final Testimony testimony = new Testimony(PARTITIONS);
+    private final KafkaHistory kafkaHistory = new KafkaHistory(PARTITIONS);
     private volatile boolean isCalm;
     private volatile boolean isOver;
 
-    private GatewayStorm(Rig rig, long seed) {
-        this.rig = rig;
+    private GatewayStorm(GatewayRig gatewayRig, long seed) {
+        this.gatewayRig = gatewayRig;
         this.seed = seed;
-        this.topic = rig.topic(PARTITIONS);
+        this.topic = gatewayRig.topic(PARTITIONS);
     }
 
     /** Takes an empty folder and a seed. */
     public static void main(String[] args) throws Exception {
-        try (var rig = new Rig(Path.of(args[0]))) {
-            System.out.println(new GatewayStorm(rig, Long.parseLong(args[1])).run());
+        try (var gatewayRig = new GatewayRig(Path.of(args[0]))) {
+            System.out.println(new GatewayStorm(gatewayRig, Long.parseLong(args[1])).run());
         }
     }
 
@@ -66,7 +66,7 @@ public final class GatewayStorm {
     }
 
     private String run() throws Exception {
-        var weather = new Weather(rig.exchange, seed);
+        var gatewayFaults = new GatewayFaults(gatewayRig.exchange, seed);
         List<Future<Integer>> producers = List.of(
                 fork(() -> produce("eager", Integer.MAX_VALUE, "linger.ms=0", "batch.size=2000")),
                 fork(() -> produce("packed", Integer.MAX_VALUE, "linger.ms=40", "compression.type=zstd")),
@@ -77,67 +77,71 @@ public final class GatewayStorm {
                 fork(() -> produce("short", 400, "compression.type=lz4")));
         List<Future<Integer>> readers = List.of(fork(this::consume), fork(this::consume), fork(this::lookUpCommits));
         Future<Integer> kills = fork(this::killGateways);
-        weather.blow(ROUNDS, this::awaitProgress);
+        gatewayFaults.blow(ROUNDS, this::awaitProgress);
         isCalm = true;
-        note("calm, after " + kills.get() + " kills, with " + testimony.acknowledged.size() + " acknowledged");
+        note("calm, after " + kills.get() + " kills, with " + kafkaHistory.acknowledged.size() + " acknowledged");
         int producerCount = 0;
         for (Future<Integer> producer : producers) {
-            producerCount += producer.get(Rig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            producerCount += producer.get(GatewayRig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
         }
-        Rig.until("the group had committed everything", () -> {
+        GatewayRig.until("the group had committed everything", () -> {
             LockSupport.parkNanos(50_000_000);
             return IntStream.range(0, PARTITIONS)
-                                    .mapToLong(testimony.confirmed::get)
+                                    .mapToLong(kafkaHistory.confirmed::get)
                                     .sum()
-                            >= testimony.sent.get()
-                    || !testimony.wrongs.isEmpty();
+                            >= kafkaHistory.sent.get()
+                    || !kafkaHistory.wrongs.isEmpty();
         });
         isOver = true;
         for (Future<Integer> reader : readers) {
-            reader.get(Rig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            reader.get(GatewayRig.PATIENCE.toSeconds(), TimeUnit.SECONDS);
         }
 
         // The last commits must outlive every process.
-        rig.exchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).end();
-        rig.killAndRestartGateway();
-        rig.exchange.awaitCurrent();
-        try (Admin admin = Admin.create(rig.settings())) {
+        gatewayRig.exchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).end();
+        gatewayRig.killAndRestartGateway();
+        gatewayRig.exchange.awaitCurrent();
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
             lookUpCommits(admin);
         }
         for (int member = 0; member < 7; member++) {
-            if (!weather.liars.contains(member)) {
-                testimony.judge(logAt(member));
+            if (!gatewayFaults.liars.contains(member)) {
+                kafkaHistory.judge(logAt(member));
             }
         }
-        rig.exchange.begin(Fault.TAMPER, weather.liars, 0);
+        gatewayRig.exchange.begin(Fault.TAMPER, gatewayFaults.liars, 0);
         int receipts = verifyReceipts();
-        int cases = Accusations.requireOnly(
-                weather.liars.stream().map(rig.exchange.roster()::memberName).toList(), rig.exchange);
+        int cases = AccusedMembers.requireOnly(
+                gatewayFaults.liars.stream()
+                        .map(gatewayRig.exchange.roster()::memberName)
+                        .toList(),
+                gatewayRig.exchange);
         return ("Held, seed %d: %s records (%d at unknown offsets) from %d producers, %s commits, %s resumptions, %s look-ups, %d receipts,"
                         + " %d gateways killed, liars %s, %d files of evidence, faults %s")
                 .formatted(
                         seed,
-                        testimony.sent,
-                        testimony.acknowledged.values().stream()
+                        kafkaHistory.sent,
+                        kafkaHistory.acknowledged.values().stream()
                                 .filter(place -> place.offset() < 0)
                                 .count(),
                         producerCount,
-                        testimony.commits,
-                        testimony.resumptions,
-                        testimony.lookups,
+                        kafkaHistory.commits,
+                        kafkaHistory.resumptions,
+                        kafkaHistory.lookups,
                         receipts,
                         kills.get() + 1,
-                        weather.liars,
+                        gatewayFaults.liars,
                         cases,
-                        weather.fired);
+                        gatewayFaults.fired);
     }
 
     private void awaitProgress() {
-        long acknowledged = testimony.acknowledged.size() + 200L;
-        long commits = testimony.commits.get() + 4;
-        Rig.until("records were acknowledged and committed again", () -> {
+        long acknowledged = kafkaHistory.acknowledged.size() + 200L;
+        long commits = kafkaHistory.commits.get() + 4;
+        GatewayRig.until("records were acknowledged and committed again", () -> {
             LockSupport.parkNanos(20_000_000);
-            return isCalm || (testimony.acknowledged.size() >= acknowledged && testimony.commits.get() >= commits);
+            return isCalm
+                    || (kafkaHistory.acknowledged.size() >= acknowledged && kafkaHistory.commits.get() >= commits);
         });
     }
 
@@ -150,8 +154,9 @@ public final class GatewayStorm {
                 awaitProgress();
             }
             Thread.sleep(random.nextInt(100, 2_500));
-            note("kill the gateway; acknowledged " + testimony.acknowledged.size() + ", commits " + testimony.commits);
-            rig.killAndRestartGateway();
+            note("kill the gateway; acknowledged " + kafkaHistory.acknowledged.size() + ", commits "
+                    + kafkaHistory.commits);
+            gatewayRig.killAndRestartGateway();
         }
         return kills;
     }
@@ -182,7 +187,7 @@ public final class GatewayStorm {
             for (long number = 0; !isCalm; ) {
                 int partition = random.nextInt(PARTITIONS);
                 for (int n = 0; n < BULK_RECORDS; n++) {
-                    send(producer, partition, Testimony.BULK + " " + number++, room);
+                    send(producer, partition, KafkaHistory.BULK + " " + number++, room);
                 }
                 producer.flush();
                 Thread.sleep(random.nextInt(4_000));
@@ -194,30 +199,30 @@ public final class GatewayStorm {
     private KafkaProducer<String, String> patientProducer(String... settings) {
         var all = new ArrayList<>(List.of(settings));
         all.addAll(List.of("enable.idempotence=true", "delivery.timeout.ms=600000", "max.block.ms=600000"));
-        return rig.producer(all.toArray(String[]::new));
+        return gatewayRig.producer(all.toArray(String[]::new));
     }
 
     private void send(KafkaProducer<String, String> producer, int partition, String value, Semaphore room)
             throws InterruptedException {
         room.acquire();
-        testimony.sent.incrementAndGet();
+        kafkaHistory.sent.incrementAndGet();
         producer.send(new ProducerRecord<>(topic, partition, null, value), (at, error) -> {
             if (error == null) {
-                testimony.acknowledged.put(value, new Testimony.Place(at.partition(), at.offset()));
+                kafkaHistory.acknowledged.put(value, new KafkaHistory.Place(at.partition(), at.offset()));
             } else {
-                testimony.wrong("a record was refused: " + error);
+                kafkaHistory.wrong("a record was refused: " + error);
             }
             room.release();
         });
     }
 
     private int consume() {
-        try (var consumer = rig.consumer(
+        try (var consumer = gatewayRig.consumer(
                 "group.id=" + GROUP,
                 "enable.auto.commit=false",
                 "auto.offset.reset=earliest",
                 "max.poll.records=1500")) {
-            var member = new CommittingConsumer(consumer, testimony);
+            var member = new CommittingConsumer(consumer, kafkaHistory);
             consumer.subscribe(List.of(topic), member);
             member.run(() -> isOver);
         }
@@ -225,7 +230,7 @@ public final class GatewayStorm {
     }
 
     private int lookUpCommits() throws InterruptedException {
-        try (Admin admin = Admin.create(rig.settings())) {
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
             while (!isOver) {
                 try {
                     lookUpCommits(admin);
@@ -240,16 +245,16 @@ public final class GatewayStorm {
 
     private void lookUpCommits(Admin admin) throws InterruptedException, ExecutionException {
         long[] floors = IntStream.range(0, PARTITIONS)
-                .mapToLong(testimony.confirmed::get)
+                .mapToLong(kafkaHistory.confirmed::get)
                 .toArray();
         Map<TopicPartition, OffsetAndMetadata> answer = admin.listConsumerGroupOffsets(GROUP)
                 .partitionsToOffsetAndMetadata()
                 .get();
         for (int partition = 0; partition < PARTITIONS; partition++) {
             OffsetAndMetadata found = answer.get(new TopicPartition(topic, partition));
-            testimony.toldCommitted(partition, found == null ? 0 : found.offset(), floors[partition], "a look-up");
+            kafkaHistory.toldCommitted(partition, found == null ? 0 : found.offset(), floors[partition], "a look-up");
         }
-        testimony.lookups.incrementAndGet();
+        kafkaHistory.lookups.incrementAndGet();
     }
 
     /** What this member alone holds. It reads on for a while, so that a surplus would show. */
@@ -258,14 +263,15 @@ public final class GatewayStorm {
                 .<List<String>>mapToObj(_ -> new ArrayList<>())
                 .toList();
         try (var client = TallyClient.connect(
-                        rig.profile,
-                        ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(Rig.PATIENCE));
+                        gatewayRig.profile,
+                        ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(GatewayRig.PATIENCE));
                 var subscriber = client.newSubscriber()) {
             subscriber.subscribe(topic, Start.beginning()).join();
-            Rig.until("member " + member + " had served its log", () -> {
+            GatewayRig.until("member " + member + " had served its log", () -> {
                 var messages = subscriber.poll(Duration.ofMillis(500));
                 messages.forEach(message -> log.get(message.partition()).add(message.text()));
-                return messages.isEmpty() && log.stream().mapToLong(List::size).sum() >= testimony.acknowledged.size();
+                return messages.isEmpty()
+                        && log.stream().mapToLong(List::size).sum() >= kafkaHistory.acknowledged.size();
             });
         }
         return log;
@@ -273,20 +279,20 @@ public final class GatewayStorm {
 
     /** Fetches receipts through the gateway, for the checker's own verifier. */
     private int verifyReceipts() throws Exception {
-        var verifier = new ReceiptVerifier(rig.exchange.folder().rosterFile());
+        var verifier = new ReceiptVerifier(gatewayRig.exchange.folder().rosterFile());
         var random = new Random(seed);
         int verified = 0;
         try (var consumer = new KafkaConsumer<>(
-                rig.settings("max.poll.records=1"), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                gatewayRig.settings("max.poll.records=1"), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             for (int n = 0; n < PARTITIONS * RECEIPTS_PER_PARTITION; n++) {
                 int partition = n / RECEIPTS_PER_PARTITION;
                 var twin = new TopicPartition("__receipts." + topic, partition);
-                long offset = random.nextLong(testimony.confirmed.get(partition));
+                long offset = random.nextLong(kafkaHistory.confirmed.get(partition));
                 consumer.assign(List.of(twin));
                 consumer.seek(twin, offset);
                 var proven = verifier.verify(
-                        consumer.poll(Rig.PATIENCE).iterator().next().value());
-                String value = testimony.consumed.getOrDefault(new Testimony.Place(partition, offset), "");
+                        consumer.poll(GatewayRig.PATIENCE).iterator().next().value());
+                String value = kafkaHistory.consumed.getOrDefault(new KafkaHistory.Place(partition, offset), "");
                 assertThat(proven.offset()).isEqualTo(offset);
                 assertThat(proven.content()).isEqualTo(Fingerprint.ofContent(null, value.getBytes(UTF_8)));
                 verified++;
@@ -300,7 +306,7 @@ public final class GatewayStorm {
             try {
                 return work.call();
             } catch (RuntimeException | AssertionError e) {
-                testimony.wrong("a client gave up: " + e);
+                kafkaHistory.wrong("a client gave up: " + e);
                 throw e;
             }
         });

@@ -45,7 +45,7 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.Message;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.Audience;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
@@ -58,34 +58,35 @@ class GatewayTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
+        gatewayRig = new GatewayRig(folder);
     }
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
     private static String produce(String topic, long producer, int epoch, int sequence, String... values)
             throws IOException {
-        try (var wire = new Wire(rig.port)) {
-            return wire.produce(topic, Wire.records(Compression.NONE, producer, epoch, sequence, values));
+        try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+            return rawKafkaClient.produce(
+                    topic, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, values));
         }
     }
 
     @Test
     void aBatchThatIsSentAgainToANewProcessGetsItsFirstOffset() throws IOException {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         assertThat(produce(topic, 7, 0, 0, "a", "b")).isEqualTo("0");
         assertThat(produce(topic, 8, 0, 0, "a", "b")).isEqualTo("2");
         assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
         assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
 
-        rig.killAndRestartGateway();
+        gatewayRig.killAndRestartGateway();
 
         assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
         assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
@@ -97,33 +98,33 @@ class GatewayTest {
         assertThat(produce(topic, 9, 0, 5, "long idle")).isEqualTo("8");
         assertThat(produce(topic, 9, 0, 5, "long idle")).isEqualTo("8");
         assertThat(produce(topic, 9, 0, 4, "before its first")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
-        assertThat(rig.log(topic))
+        assertThat(gatewayRig.log(topic))
                 .map(Message::text)
                 .containsExactly("a", "b", "a", "b", "a", "b", "c", "d", "long idle");
     }
 
     @Test
     void anIdleProducersPublisherIdIsLentAgainAndItsNumbersGoOn() throws IOException {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         for (int producer = 0; producer < 3; producer++) {
             assertThat(produce(topic, producer, 0, 0, "the same")).isEqualTo("" + producer);
         }
 
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log).map(Message::sequence).containsExactly(0L, 1L, 2L);
         assertThat(log).map(Message::publisher).containsOnly(log.getFirst().publisher());
         assertThat(log.getFirst().publisher().isNamed()).isFalse();
         // The numbers after the first producer's are the second's, whose bytes are the same.
-        rig.killAndRestartGateway();
+        gatewayRig.killAndRestartGateway();
         assertThat(produce(topic, 0, 0, 0, "the same")).isEqualTo("0");
         assertThat(produce(topic, 0, 0, 1, "the same")).isEqualTo("3");
     }
 
     @Test
     void aBatchNeverOvertakesOneThatFailedBeforeIt() throws IOException {
-        String topic = rig.name("late");
+        String topic = gatewayRig.name("late");
         assertThat(produce(topic, 30, 0, 0, "first")).isEqualTo("UNKNOWN_TOPIC_OR_PARTITION");
-        rig.client.createTopic(topic, 1).join();
+        gatewayRig.client.createTopic(topic, 1).join();
 
         assertThat(produce(topic, 30, 0, 1, "second")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(produce(topic, 30, 0, 0, "first")).isEqualTo("0");
@@ -132,13 +133,13 @@ class GatewayTest {
 
     @Test
     void aKnownProducerBeginsANewEpochAtZeroAlsoAfterARestart() throws IOException {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         assertThat(produce(topic, 32, 0, 0, "a")).isEqualTo("0");
         assertThat(produce(topic, 32, 1, 1, "c")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(produce(topic, 32, 1, 0, "b")).isEqualTo("1");
         assertThat(produce(topic, 32, 1, 1, "c")).isEqualTo("2");
 
-        rig.killAndRestartGateway();
+        gatewayRig.killAndRestartGateway();
 
         assertThat(produce(topic, 32, 2, 1, "e")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(produce(topic, 32, 2, 0, "d")).isEqualTo("3");
@@ -147,7 +148,7 @@ class GatewayTest {
     /** The Java client splits such a batch and sends it again, while the next is already on its way. */
     @Test
     void aBatchNeverOvertakesAFirstOneThatWasTooLarge() throws IOException {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         String[] tooMany = Stream.generate(() -> "").limit(100_001).toArray(String[]::new);
         assertThat(produce(topic, 31, 0, 0, tooMany)).isEqualTo("MESSAGE_TOO_LARGE");
 
@@ -157,12 +158,12 @@ class GatewayTest {
 
     @Test
     void onlyOffsetsOfPartitionsThatExistAreCommitted() throws Exception {
-        var real = new org.apache.kafka.common.TopicPartition(rig.topic(1), 0);
+        var real = new org.apache.kafka.common.TopicPartition(gatewayRig.topic(1), 0);
         var beyond = new org.apache.kafka.common.TopicPartition(real.topic(), 1);
         var missing = new org.apache.kafka.common.TopicPartition("no-such-topic", 0);
         var offset = new OffsetAndMetadata(3);
-        String group = rig.name("careless");
-        try (Admin admin = Admin.create(rig.settings())) {
+        String group = gatewayRig.name("careless");
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
             var result = admin.alterConsumerGroupOffsets(group, Map.of(real, offset, beyond, offset, missing, offset));
 
             result.partitionResult(real).get();
@@ -179,43 +180,47 @@ class GatewayTest {
 
     @Test
     void aTopicInAMembersNamespaceIsClosedToOthersHoweverItWasCreated() throws Exception {
-        String member = rig.exchange.roster().memberName(0);
+        String member = gatewayRig.exchange.roster().memberName(0);
         List<String> topics =
                 List.of(member + ".library", member + ".command", member + ".kafka", member + ".proposal");
-        rig.client.createTopic(topics.get(0), 1).join();
-        rig.tally("topic create " + topics.get(1) + " --profile " + rig.profile)
+        gatewayRig.client.createTopic(topics.get(0), 1).join();
+        gatewayRig
+                .tally("topic create " + topics.get(1) + " --profile " + gatewayRig.profile)
                 .finish()
                 .succeeded();
-        try (Admin admin = Admin.create(rig.settings())) {
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
             admin.createTopics(List.of(new NewTopic(topics.get(2), 1, (short) 1)))
                     .all()
                     .get();
         }
-        rig.client
+        gatewayRig
+                .client
                 .governance()
-                .propose(rig.exchange.authority(0), "new", new CreateTopic(topics.get(3), 1))
+                .propose(gatewayRig.exchange.authority(0), "new", new CreateTopic(topics.get(3), 1))
                 .join();
 
-        Path rival = rig.newProfile(4, "rival");
+        Path rival = gatewayRig.newProfile(4, "rival");
         for (String topic : topics) {
-            rig.tally("publish " + topic + " --profile " + rival)
+            gatewayRig
+                    .tally("publish " + topic + " --profile " + rival)
                     .type("forged\n")
                     .finish()
                     .failedSaying("may not publish");
-            rig.produce(topic, 0, 1);
-            assertThat(rig.tally("subscribe " + topic + " --from-beginning --max 1 --profile " + rival)
+            gatewayRig.produce(topic, 0, 1);
+            assertThat(gatewayRig
+                            .tally("subscribe " + topic + " --from-beginning --max 1 --profile " + rival)
                             .finish()
                             .succeeded()
                             .lines())
-                    .isEqualTo(Rig.messages(0, 1));
+                    .isEqualTo(GatewayRig.messages(0, 1));
         }
     }
 
     @Test
     void whatIsNotSupportedIsRefusedWithAReason() throws Exception {
-        String topic = rig.name("made");
-        try (Admin admin = Admin.create(rig.settings());
-                var producer = rig.producer("transactional.id=payments")) {
+        String topic = gatewayRig.name("made");
+        try (Admin admin = Admin.create(gatewayRig.settings());
+                var producer = gatewayRig.producer("transactional.id=payments")) {
             admin.createTopics(List.of(new NewTopic(topic, 3, (short) 3).configs(Map.of("retention.ms", "60000"))))
                     .all()
                     .get();
@@ -250,7 +255,7 @@ class GatewayTest {
                     .hasCauseInstanceOf(InvalidConfigurationException.class)
                     .hasMessageContaining("no compaction");
             assertThatThrownBy(() -> admin.createTopics(List.of(
-                                    new NewTopic(rig.exchange.roster().memberName(3) + ".theirs", 1, (short) 1)))
+                                    new NewTopic(gatewayRig.exchange.roster().memberName(3) + ".theirs", 1, (short) 1)))
                             .all()
                             .get())
                     .hasCauseInstanceOf(PolicyViolationException.class);
@@ -265,75 +270,83 @@ class GatewayTest {
 
     @Test
     void aRightThatIsGrantedOrTakenReachesARunningGateway() throws IOException {
-        String member = rig.exchange.roster().memberName(0);
-        String topic = rig.name(member + ".private");
-        Audience own = Audience.of(member);
-        rig.client
-                .createTopic(new CreateTopic(topic, 1, Retention.DEFAULT, false, 1, new Access(Audience.NOBODY, own)))
+        String member = gatewayRig.exchange.roster().memberName(0);
+        String topic = gatewayRig.name(member + ".private");
+        AppSet own = AppSet.of(member);
+        gatewayRig
+                .client
+                .createTopic(new CreateTopic(topic, 1, Retention.DEFAULT, false, 1, new Access(AppSet.NOBODY, own)))
                 .join();
         assertThat(produce(topic, 20, 0, 0, "too early")).isEqualTo("TOPIC_AUTHORIZATION_FAILED");
 
-        Governance governance = rig.client.governance();
+        Governance governance = gatewayRig.client.governance();
         Digest motion = governance
-                .propose(rig.exchange.authority(0), "to publish", new SetAccess(topic, Right.PUBLISH, own))
+                .propose(gatewayRig.exchange.authority(0), "to publish", new SetAccess(topic, Right.PUBLISH, own))
                 .join()
                 .motion()
                 .digest();
         IntStream.range(1, 5)
                 .forEach(voter -> governance
-                        .vote(rig.exchange.authority(voter), motion, true)
+                        .vote(gatewayRig.exchange.authority(voter), motion, true)
                         .join());
         assertThat(produce(topic, 20, 0, 0, "allowed")).isEqualTo("0");
 
-        try (var consumer = rig.consumer("auto.offset.reset=earliest")) {
+        try (var consumer = gatewayRig.consumer("auto.offset.reset=earliest")) {
             consumer.assign(List.of(new org.apache.kafka.common.TopicPartition(topic, 0)));
-            Rig.poll(consumer, 1);
+            GatewayRig.poll(consumer, 1);
             governance
                     .propose(
-                            rig.exchange.authority(0), "to close it", new SetAccess(topic, Right.READ, Audience.NOBODY))
+                            gatewayRig.exchange.authority(0),
+                            "to close it",
+                            new SetAccess(topic, Right.READ, AppSet.NOBODY))
                     .join();
-            assertThatThrownBy(() -> Rig.poll(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
         }
     }
 
     @Test
     void aBatchThatMetARevocationOnItsWayHasAnUnknownOutcomeAndTheNextIsRefused() throws IOException {
-        String topic = rig.topic(1);
-        int port = Rig.freePort();
-        try (var _ = rig.startGateway(port, rig.newProfile(3, "stolen")).awaitOutput("ready:");
-                var wire = new Wire(port)) {
-            String answer = wire.produce(topic, Wire.records(Compression.NONE, 1, 0, 0, "allowed"));
+        String topic = gatewayRig.topic(1);
+        int port = GatewayRig.freePort();
+        try (var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(3, "stolen"))
+                        .awaitOutput("ready:");
+                var rawKafkaClient = new RawKafkaClient(port)) {
+            String answer = rawKafkaClient.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "allowed"));
             assertThat(answer).isEqualTo("0");
-            var revocation = new Revoke(rig.exchange.roster().memberName(3), "stolen", null);
-            rig.client
+            var revocation = new Revoke(gatewayRig.exchange.roster().memberName(3), "stolen", null);
+            gatewayRig
+                    .client
                     .governance()
-                    .propose(rig.exchange.authority(3), "stolen", revocation)
+                    .propose(gatewayRig.exchange.authority(3), "stolen", revocation)
                     .join();
 
             // The members learn of it one by one, and log what comes until then.
             int sequence = 0;
             while (answer.equals(Integer.toString(sequence))) {
-                answer = wire.produce(topic, Wire.records(Compression.NONE, 1, 0, ++sequence, "under way"));
+                answer = rawKafkaClient.produce(
+                        topic, RawKafkaClient.records(Compression.NONE, 1, 0, ++sequence, "under way"));
             }
 
             assertThat(answer).isEqualTo("REQUEST_TIMED_OUT");
-            assertThat(wire.produce(topic, Wire.records(Compression.NONE, 1, 0, sequence, "under way")))
+            assertThat(rawKafkaClient.produce(
+                            topic, RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "under way")))
                     .isEqualTo("TOPIC_AUTHORIZATION_FAILED");
         }
     }
 
     @Test
     void aGroupAndANativeReaderOfItsNameEachGoOnFromTheOtherAndTheGroupFencesTheReader() {
-        String topic = rig.topic(2);
-        String group = rig.name("shared");
+        String topic = gatewayRig.topic(2);
+        String group = gatewayRig.name("shared");
         var turns = new org.apache.kafka.common.TopicPartition(topic, 0);
         var once = new org.apache.kafka.common.TopicPartition(topic, 1);
         var nativeTurns = new org.tallystick.client.model.TopicPartition(topic, 0);
         var five = Map.of(nativeTurns, new Bookmark(5, null, ""));
-        try (var consumer = rig.consumer("group.id=" + group, "enable.auto.commit=false")) {
+        try (var consumer = gatewayRig.consumer("group.id=" + group, "enable.auto.commit=false")) {
             consumer.commitSync(Map.of(once, new OffsetAndMetadata(9)));
             for (int round = 0; round < 2; round++) {
-                try (var reader = rig.client.savedPositions(group)) {
+                try (var reader = gatewayRig.client.savedPositions(group)) {
                     reader.save(five).join();
                     assertThat(consumer.committed(Set.of(turns, once)))
                             .isEqualTo(Map.of(turns, new OffsetAndMetadata(5), once, new OffsetAndMetadata(9)));
@@ -352,7 +365,7 @@ class GatewayTest {
 
     @Test
     void aCommitThatIsTooLargeIsRefusedAndTheGroupKeepsItsOffsets() {
-        String topic = rig.topic(300);
+        String topic = gatewayRig.topic(300);
         var first = new org.apache.kafka.common.TopicPartition(topic, 0);
         var huge = new HashMap<org.apache.kafka.common.TopicPartition, OffsetAndMetadata>();
         for (int index = 0; index < 300; index++) {
@@ -360,7 +373,7 @@ class GatewayTest {
                     new org.apache.kafka.common.TopicPartition(topic, index),
                     new OffsetAndMetadata(2, "x".repeat(4000)));
         }
-        try (var consumer = rig.consumer("group.id=" + rig.name("wordy"), "enable.auto.commit=false")) {
+        try (var consumer = gatewayRig.consumer("group.id=" + gatewayRig.name("wordy"), "enable.auto.commit=false")) {
             consumer.commitSync(Map.of(first, new OffsetAndMetadata(1)));
 
             assertThatThrownBy(() -> consumer.commitSync(huge)).isInstanceOf(InvalidCommitOffsetSizeException.class);
@@ -372,28 +385,33 @@ class GatewayTest {
 
     @Test
     void anOffsetThatTheLogLacksIsOutOfRange() {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         var partition = new org.apache.kafka.common.TopicPartition(topic, 0);
-        rig.produce(topic, 0, 3);
-        try (var consumer = rig.consumer("auto.offset.reset=none")) {
+        gatewayRig.produce(topic, 0, 3);
+        try (var consumer = gatewayRig.consumer("auto.offset.reset=none")) {
             consumer.assign(List.of(partition));
             consumer.seek(partition, 4);
 
-            assertThatThrownBy(() -> Rig.poll(consumer, 1))
+            assertThatThrownBy(() -> GatewayRig.poll(consumer, 1))
                     .isInstanceOf(org.apache.kafka.clients.consumer.OffsetOutOfRangeException.class);
         }
-        String receipt = "receipt " + topic + " --profile " + rig.profile + " --out " + topic + ".receipt --offset ";
-        rig.tally(receipt + 3).finish().failedSaying("does not hold offset 3");
-        rig.tally(receipt + 2).finish().succeeded();
-        rig.tally("verify " + topic + ".receipt --roster "
-                        + rig.exchange.folder().rosterFile())
+        String receipt =
+                "receipt " + topic + " --profile " + gatewayRig.profile + " --out " + topic + ".receipt --offset ";
+        gatewayRig.tally(receipt + 3).finish().failedSaying("does not hold offset 3");
+        gatewayRig.tally(receipt + 2).finish().succeeded();
+        gatewayRig
+                .tally("verify " + topic + ".receipt --roster "
+                        + gatewayRig.exchange.folder().rosterFile())
                 .finish()
                 .succeeded();
     }
 
     @Test
     void awayFromLoopbackEachUserLogsInOverTlsAndActsAsItsOwnApp() throws Exception {
-        rig.tally("gateway --host 0.0.0.0 --profile " + rig.profile).finish().failedSaying("--users");
+        gatewayRig
+                .tally("gateway --host 0.0.0.0 --profile " + gatewayRig.profile)
+                .finish()
+                .failedSaying("--users");
         TallyProcess.start(
                         folder,
                         Map.of(),
@@ -402,19 +420,21 @@ class GatewayTest {
                                         .split(" ")))
                 .finish()
                 .succeeded();
-        rig.tally("gateway add-user ana --users users --profile " + rig.newProfile(2, "customs-desk"))
+        gatewayRig
+                .tally("gateway add-user ana --users users --profile " + gatewayRig.newProfile(2, "customs-desk"))
                 .type("her secret\n")
                 .finish()
                 .succeeded();
         assertThat(folder.resolve("users")).content().doesNotContain("secret");
-        String topic = rig.topic(1);
-        String closed = rig.name("closed");
-        Audience own = Audience.of(rig.exchange.roster().memberName(0));
-        rig.client
+        String topic = gatewayRig.topic(1);
+        String closed = gatewayRig.name("closed");
+        AppSet own = AppSet.of(gatewayRig.exchange.roster().memberName(0));
+        gatewayRig
+                .client
                 .createTopic(new CreateTopic(closed, 1, Retention.DEFAULT, false, 1, new Access(own, own)))
                 .join();
-        int port = Rig.freePort();
-        Function<String, KafkaProducer<String, String>> producerWith = password -> rig.producer(
+        int port = GatewayRig.freePort();
+        Function<String, KafkaProducer<String, String>> producerWith = password -> gatewayRig.producer(
                 "bootstrap.servers=localhost:" + port,
                 "security.protocol=SASL_SSL",
                 "sasl.mechanism=PLAIN",
@@ -423,13 +443,14 @@ class GatewayTest {
                 "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=ana password=\""
                         + password + "\";");
 
-        try (var _ = rig.tally(
+        try (var _ = gatewayRig
+                        .tally(
                                 "gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
                                         + port)
                         .awaitOutput("ready");
                 var ana = producerWith.apply("her secret");
                 var impostor = producerWith.apply("a guess");
-                var plain = new Wire(port)) {
+                var plain = new RawKafkaClient(port)) {
             ana.send(new ProducerRecord<>(topic, "released")).get();
             assertThatThrownBy(() ->
                             ana.send(new ProducerRecord<>(closed, "forbidden")).get())
@@ -437,41 +458,44 @@ class GatewayTest {
             assertThatThrownBy(() ->
                             impostor.send(new ProducerRecord<>(topic, "forged")).get())
                     .hasRootCauseInstanceOf(SaslAuthenticationException.class);
-            assertThatThrownBy(() -> plain.produce(topic, Wire.records(Compression.NONE, 1, 0, 0, "in the clear")))
+            assertThatThrownBy(() ->
+                            plain.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "in the clear")))
                     .isInstanceOfAny(IOException.class, RuntimeException.class);
         }
 
-        assertThat(rig.log(topic))
+        assertThat(gatewayRig.log(topic))
                 .map(message -> message.publisherApp() + " " + message.text())
                 .containsExactly("customs-desk released");
     }
 
     @Test
     void fuzzedRequestsNeverBringItDown() throws IOException {
-        String topic = rig.topic(2);
+        String topic = gatewayRig.topic(2);
         var random = new Random(8);
-        List<byte[]> seeds = Requests.ofEveryKind(topic);
+        List<byte[]> seeds = KafkaRequestSamples.ofEveryKind(topic);
         for (int i = 0; i < 5000; i++) {
-            try (var wire = new Wire(rig.port)) {
-                wire.send(
+            try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+                rawKafkaClient.send(
                         i % 4 == 0
                                 ? damagedBatch(topic, random)
                                 : mutate(seeds.get(random.nextInt(seeds.size())).clone(), 0, random));
-                wire.linger();
+                rawKafkaClient.linger();
             }
         }
 
-        String after = rig.topic(1);
-        rig.produce(after, 0, 10);
-        assertThat(rig.kcat("-C -e -t " + after).finish().succeeded().lines()).isEqualTo(Rig.messages(0, 10));
-        assertThat(rig.gatewayLog()).doesNotContain("OutOfMemoryError", "unexpectedly");
+        String after = gatewayRig.topic(1);
+        gatewayRig.produce(after, 0, 10);
+        assertThat(gatewayRig.kcat("-C -e -t " + after).finish().succeeded().lines())
+                .isEqualTo(GatewayRig.messages(0, 10));
+        assertThat(gatewayRig.gatewayLog()).doesNotContain("OutOfMemoryError", "unexpectedly");
     }
 
     @Test
     void aBatchThatUnpacksToTooMuchIsRefused() throws IOException {
-        try (var wire = new Wire(rig.port)) {
-            assertThat(wire.produce(
-                            rig.topic(1), Wire.records(Compression.zstd().build(), 1, 0, 0, "0".repeat(40 << 20))))
+        try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(rawKafkaClient.produce(
+                            gatewayRig.topic(1),
+                            RawKafkaClient.records(Compression.zstd().build(), 1, 0, 0, "0".repeat(40 << 20))))
                     .isEqualTo("MESSAGE_TOO_LARGE");
         }
     }
@@ -481,14 +505,14 @@ class GatewayTest {
         Compression codec = Compression.of(
                         List.of("none", "gzip", "snappy", "lz4", "zstd").get(random.nextInt(5)))
                 .build();
-        ByteBuffer whole = Wire.records(codec, random.nextInt(3), 0, 0, "one", "two two two two two")
+        ByteBuffer whole = RawKafkaClient.records(codec, random.nextInt(3), 0, 0, "one", "two two two two two")
                 .buffer();
         int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
         byte[] bytes = mutate(Utils.toArray(whole), checked, random);
         var crc = new CRC32C();
         crc.update(bytes, checked, bytes.length - checked);
         ByteBuffer batch = ByteBuffer.wrap(bytes).putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
-        return Wire.encode(Wire.batchOf(topic, MemoryRecords.readableRecords(batch)), (short) 9);
+        return RawKafkaClient.encode(RawKafkaClient.batchOf(topic, MemoryRecords.readableRecords(batch)), (short) 9);
     }
 
     private static byte[] mutate(byte[] bytes, int from, Random random) {

@@ -30,44 +30,44 @@ class IdempotentProducersTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
+        gatewayRig = new GatewayRig(folder);
     }
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
-    private final Path app = rig.newProfile(0, rig.name("app"));
-    private final int port = Rig.freePort();
+    private final Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
+    private final int port = GatewayRig.freePort();
     private final String bootstrap = "bootstrap.servers=127.0.0.1:" + port;
 
     /** Its publisher IDs live for ten seconds, and are forgotten five seconds later. */
     private TallyProcess startForgetfulGateway() {
-        return rig.startGateway(port, app, "--producer-idle 5").awaitOutput("ready:");
+        return gatewayRig.startGateway(port, app, "--producer-idle 5").awaitOutput("ready:");
     }
 
     private static void awaitLogged(String topic, int count, TallyProcess kcat, TallyProcess kafkajs) {
-        Rig.until(topic + " had " + count + " messages", () -> {
+        GatewayRig.until(topic + " had " + count + " messages", () -> {
             assertThat(kcat.errorOutput()).doesNotContainIgnoringCase("fatal").doesNotContain("terminating");
             assertThat(kafkajs.errorOutput()).isEmpty();
-            return rig.log(topic).size() >= count;
+            return gatewayRig.log(topic).size() >= count;
         });
     }
 
     @Test
     void everyClientCarriesOnAfterItsPublisherIdHasExpiredAndAfterItIsForgotten() throws Exception {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         var expected = new ArrayList<String>();
         TallyProcess gateway = startForgetfulGateway();
         // Without -E, kcat exits as soon as its only broker is down.
-        try (var java = rig.producer(bootstrap);
-                var kcat = rig.kcat("-P -E -X enable.idempotence=true -b 127.0.0.1:" + port + " -t " + topic);
-                var kafkajs = rig.kafkajs("idempotent.js", "127.0.0.1:" + port, topic)) {
+        try (var java = gatewayRig.producer(bootstrap);
+                var kcat = gatewayRig.kcat("-P -E -X enable.idempotence=true -b 127.0.0.1:" + port + " -t " + topic);
+                var kafkajs = gatewayRig.kafkajs("idempotent.js", "127.0.0.1:" + port, topic)) {
             for (String stage : List.of("new", "expired", "expired and restarted", "forgotten and restarted")) {
                 if (!stage.equals("new")) {
                     Thread.sleep(stage.startsWith("forgotten") ? 16_000 : 10_000);
@@ -78,7 +78,7 @@ class IdempotentProducersTest {
                 }
                 // Enough to take over whatever the three sleepers had.
                 for (int n = 0; n < 3 && !stage.equals("new"); n++) {
-                    try (var passerBy = rig.producer(bootstrap)) {
+                    try (var passerBy = gatewayRig.producer(bootstrap)) {
                         passerBy.send(new ProducerRecord<>(topic, "another " + stage))
                                 .get();
                         expected.add("another " + stage);
@@ -96,19 +96,21 @@ class IdempotentProducersTest {
         } finally {
             gateway.close();
         }
-        assertThat(rig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test
     void busyProducersAreExactlyOnceWhileTheirIdsExpireAndTheGatewayIsKilled() throws Exception {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         // More than the gateway has IDs for, so they also take them from each other.
-        List<KafkaProducer<String, String>> producers =
-                IntStream.range(0, 12).mapToObj(_ -> rig.producer(bootstrap)).toList();
+        List<KafkaProducer<String, String>> producers = IntStream.range(0, 12)
+                .mapToObj(_ -> gatewayRig.producer(bootstrap))
+                .toList();
         var sent = new ArrayList<Future<RecordMetadata>>();
         try {
             for (int life = 0; life < 3; life++) {
-                try (var _ = rig.startGateway(port, app, "--producer-idle 10").awaitOutput("ready:")) {
+                try (var _ =
+                        gatewayRig.startGateway(port, app, "--producer-idle 10").awaitOutput("ready:")) {
                     for (int round = 0; round < 600; round++) {
                         producers.forEach(producer ->
                                 sent.add(producer.send(new ProducerRecord<>(topic, "message " + sent.size()))));
@@ -129,7 +131,7 @@ class IdempotentProducersTest {
     /** The producers have sent in turn. */
     private static void assertLoggedOnceInOrder(String topic, List<Future<RecordMetadata>> sent, int producers)
             throws InterruptedException, ExecutionException {
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log).hasSize(sent.size());
         for (int n = 0; n < sent.size(); n++) {
             int offset = (int) sent.get(n).get().offset();
@@ -145,15 +147,17 @@ class IdempotentProducersTest {
     /** A record that is too large fails, and its producer then raises its epoch and renumbers what it has in flight. */
     @Test
     void producersAreExactlyOnceWhileFrozenGatewaysAreReplacedAndEpochsRiseAndTwoMembersLie() throws Exception {
-        String topic = rig.topic(1);
-        int[] ports = {port, Rig.freePort()};
+        String topic = gatewayRig.topic(1);
+        int[] ports = {port, GatewayRig.freePort()};
         List<KafkaProducer<String, String>> producers = IntStream.range(0, 12)
-                .mapToObj(_ -> rig.producer(
+                .mapToObj(_ -> gatewayRig.producer(
                         bootstrap + ",127.0.0.1:" + ports[1], "request.timeout.ms=2000", "max.request.size=2000000"))
                 .toList();
         var sent = new ArrayList<Future<RecordMetadata>>();
-        TallyProcess gateway = rig.startGateway(port, app, "--producer-idle 30").awaitOutput("ready:");
-        List<ActiveFault> lies = List.of(rig.exchange.begin(Fault.STALE, 0), rig.exchange.begin(Fault.EQUIVOCATE, 1));
+        TallyProcess gateway =
+                gatewayRig.startGateway(port, app, "--producer-idle 30").awaitOutput("ready:");
+        List<ActiveFault> lies =
+                List.of(gatewayRig.exchange.begin(Fault.STALE, 0), gatewayRig.exchange.begin(Fault.EQUIVOCATE, 1));
         try {
             for (int life = 1; life <= 4; life++) {
                 int awaited = sent.size() + 100 * producers.size();
@@ -169,7 +173,8 @@ class IdempotentProducersTest {
                 }
                 try (TallyProcess frozen = gateway) {
                     frozen.signal("STOP");
-                    gateway = rig.startGateway(ports[life % 2], app, "--producer-idle 30")
+                    gateway = gatewayRig
+                            .startGateway(ports[life % 2], app, "--producer-idle 30")
                             .awaitOutput("ready:");
                     frozen.signal("CONT");
                     frozen.awaitExit().failedSaying("has taken over");
@@ -181,29 +186,29 @@ class IdempotentProducersTest {
             gateway.close();
             lies.forEach(ActiveFault::end);
         }
-        rig.exchange.awaitCurrent();
+        gatewayRig.exchange.awaitCurrent();
         assertLoggedOnceInOrder(topic, sent, producers.size());
     }
 
     @Test
     void anyNumberOfShortLivedProducersTakeAFewIdsAndAreAllRecognisedAfterARestart() throws Exception {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         int count = 1_200;
         List<String> offsets;
-        try (var _ = rig.startGateway(port, app).awaitOutput("ready:")) {
+        try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
             offsets = sendOneBatchEach(topic, count);
         }
         assertThat(offsets)
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, count).mapToObj(Integer::toString).toList());
 
-        try (var _ = rig.startGateway(port, app).awaitOutput("ready:");
-                var producer = rig.producer(bootstrap)) {
+        try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:");
+                var producer = gatewayRig.producer(bootstrap)) {
             assertThat(producer.send(new ProducerRecord<>(topic, "new")).get().offset())
                     .isEqualTo(count);
             assertThat(sendOneBatchEach(topic, count)).isEqualTo(offsets);
         }
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log).hasSize(count + 1);
         assertThat(log.stream().map(Message::publisher).distinct())
                 .hasSizeLessThan(10)
@@ -215,8 +220,9 @@ class IdempotentProducersTest {
         try (var threads = Executors.newFixedThreadPool(16)) {
             List<Future<String>> answers = IntStream.range(0, producers)
                     .mapToObj(producer -> threads.submit(() -> {
-                        try (var wire = new Wire(port)) {
-                            return wire.produce(topic, Wire.records(Compression.NONE, producer, 0, 0, "the same"));
+                        try (var rawKafkaClient = new RawKafkaClient(port)) {
+                            return rawKafkaClient.produce(
+                                    topic, RawKafkaClient.records(Compression.NONE, producer, 0, 0, "the same"));
                         }
                     }))
                     .toList();

@@ -1,7 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tallystick.acceptance.kafka.Rig.messages;
+import static org.tallystick.acceptance.kafka.GatewayRig.messages;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -59,20 +59,20 @@ class KafkaClientsTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
     private static List<ActiveFault> faults = List.of();
 
     KafkaClientsTest(boolean hasFaults) {}
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
+        gatewayRig = new GatewayRig(folder);
     }
 
     @BeforeParameterizedClassInvocation
     static void beginFaults(boolean hasFaults) {
         faults = hasFaults
-                ? List.of(rig.exchange.begin(Fault.TAMPER, 0), rig.exchange.begin(Fault.PAUSE, 1))
+                ? List.of(gatewayRig.exchange.begin(Fault.TAMPER, 0), gatewayRig.exchange.begin(Fault.PAUSE, 1))
                 : List.of();
     }
 
@@ -84,7 +84,7 @@ class KafkaClientsTest {
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
     private static org.apache.kafka.common.TopicPartition first(String topic) {
@@ -97,22 +97,23 @@ class KafkaClientsTest {
 
     @Test
     void everyClientSeesWhoPublishedARecordAndNoSenderCanSayOtherwise() throws Exception {
-        String topic = rig.topic(1);
-        String forged = rig.exchange.roster().memberName(5) + "/releases";
+        String topic = gatewayRig.topic(1);
+        String forged = gatewayRig.exchange.roster().memberName(5) + "/releases";
         List<String> names = List.of(
                 "tallystick.publisher",
                 "Tallystick.Publisher",
                 " tallystick.time",
                 "tallystick.chain-hash",
                 "tallystick.undecodable");
-        try (var producer = rig.producer()) {
+        try (var producer = gatewayRig.producer()) {
             var record = new ProducerRecord<String, String>(topic, "through the gateway");
             names.forEach(name -> record.headers().add(header(name, forged)));
             record.headers().add(header("own", 1));
             producer.send(record).get();
         }
         try (var rival = TallyClient.connect(
-                        rig.newProfile(3, "payments"), ClientOptions.DEFAULT.withRequestTimeout(Rig.PATIENCE));
+                        gatewayRig.newProfile(3, "payments"),
+                        ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
                 Publisher publisher = rival.newPublisher(PublisherOptions.DEFAULT)) {
             OutgoingMessage message = OutgoingMessage.ofText(topic, "native");
             for (String name : names) {
@@ -121,31 +122,37 @@ class KafkaClientsTest {
             publisher.send(message.withHeader(Header.of("own", "1"))).join();
         }
 
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log.getFirst().headers()).containsExactly(Header.of("own", "1"));
         List<String> publishers = List.of(
-                rig.exchange.roster().memberName(0) + "/kafka-app",
-                rig.exchange.roster().memberName(3) + "/payments");
+                gatewayRig.exchange.roster().memberName(0) + "/kafka-app",
+                gatewayRig.exchange.roster().memberName(3) + "/payments");
         List<String> expected = log.stream()
                 .map(message -> "own=1,tallystick.publisher=%s,tallystick.time=%d,tallystick.chain-hash=%s"
                         .formatted(publishers.get((int) message.offset()), message.timeMillis(), message.chainHash()))
                 .toList();
-        try (var consumer = rig.consumer(FROM_START)) {
+        try (var consumer = gatewayRig.consumer(FROM_START)) {
             consumer.assign(List.of(first(topic)));
-            assertThat(Rig.poll(consumer, 2))
+            assertThat(GatewayRig.poll(consumer, 2))
                     .map(record -> Arrays.stream(record.headers().toArray())
                             .map(header -> header.key() + "=" + new String(header.value(), StandardCharsets.UTF_8))
                             .collect(Collectors.joining(",")))
                     .isEqualTo(expected);
         }
-        assertThat(rig.kcat("-C -e -f %h\\n -t " + topic).finish().succeeded().lines())
+        assertThat(gatewayRig
+                        .kcat("-C -e -f %h\\n -t " + topic)
+                        .finish()
+                        .succeeded()
+                        .lines())
                 .isEqualTo(expected);
-        assertThat(rig.kafkajs("headers.js", rig.address(), topic, "2")
+        assertThat(gatewayRig
+                        .kafkajs("headers.js", gatewayRig.address(), topic, "2")
                         .finish()
                         .succeeded()
                         .lines())
                 .containsAll(expected);
-        assertThat(rig.kcat("-C -p 0 -o 1 -c 1 -f %h -t __receipts." + topic)
+        assertThat(gatewayRig
+                        .kcat("-C -p 0 -o 1 -c 1 -f %h -t __receipts." + topic)
                         .finish()
                         .succeeded()
                         .out())
@@ -154,10 +161,10 @@ class KafkaClientsTest {
 
     @Test
     void everyPartOfARecordCrossesToNativeClientsAndBackInEveryCodec() throws Exception {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         List<String> codecs = List.of("none", "gzip", "snappy", "lz4", "zstd");
         for (String codec : codecs) {
-            try (var producer = rig.producer("compression.type=" + codec)) {
+            try (var producer = gatewayRig.producer("compression.type=" + codec)) {
                 var record = new ProducerRecord<>(topic, 0, 1234L, codec, "value " + codec);
                 record.headers().add("trace", new byte[] {7}).add("empty", null);
                 producer.send(record);
@@ -168,20 +175,20 @@ class KafkaClientsTest {
             }
         }
         try (Publisher publisher =
-                rig.client.newPublisher(PublisherOptions.DEFAULT.withCompression(Compression.ZSTD))) {
+                gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withCompression(Compression.ZSTD))) {
             publisher
                     .send(OutgoingMessage.ofText(topic, "native ".repeat(99)).withHeader(Header.of("from", "tally")))
                     .join();
         }
 
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log.get(8).text()).isEqualTo("value zstd");
         assertThat(log.get(8).content().timestampMillis()).isEqualTo(1234);
         assertThat(log.get(8).headers())
                 .containsExactly(new Header("trace", new byte[] {7}), new Header("empty", null));
-        try (var consumer = rig.consumer(FROM_START)) {
+        try (var consumer = gatewayRig.consumer(FROM_START)) {
             consumer.assign(List.of(first(topic)));
-            var records = Rig.poll(consumer, 11);
+            var records = GatewayRig.poll(consumer, 11);
             assertThat(records)
                     .map(ConsumerRecord::offset)
                     .isEqualTo(log.stream().map(Message::offset).toList());
@@ -195,7 +202,7 @@ class KafkaClientsTest {
                                 new RecordHeader("empty", (byte[]) null),
                                 header(
                                         "tallystick.publisher",
-                                        rig.exchange.roster().memberName(0) + "/kafka-app"),
+                                        gatewayRig.exchange.roster().memberName(0) + "/kafka-app"),
                                 header("tallystick.time", log.get(2 * i).timeMillis()),
                                 header("tallystick.chain-hash", log.get(2 * i).chainHash()));
                 assertThat(records.get(2 * i + 1).key()).isNull();
@@ -219,26 +226,26 @@ class KafkaClientsTest {
                             Map.of(first(topic), log.getLast().timeMillis() + 1)))
                     .containsEntry(first(topic), null);
             consumer.seek(first(topic), 4);
-            assertThat(Rig.poll(consumer, 1).getFirst().key()).isEqualTo("snappy");
+            assertThat(GatewayRig.poll(consumer, 1).getFirst().key()).isEqualTo("snappy");
         }
     }
 
     @Test
     void anIdempotentProducerIsExactlyOnceThoughTheGatewayIsKilledTwice() throws Exception {
-        String topic = rig.topic(4);
+        String topic = gatewayRig.topic(4);
         var sent = new ArrayList<Future<RecordMetadata>>();
-        try (var producer = rig.producer()) {
+        try (var producer = gatewayRig.producer()) {
             for (int n = 0; n < 30_000; n++) {
                 sent.add(producer.send(new ProducerRecord<>(topic, n % 4, null, "message " + n)));
                 if (n % 10_000 == 9_999 && n < 20_000) {
                     // Some are acknowledged and the rest are on their way.
                     sent.get(n - 9_000).get();
-                    rig.killAndRestartGateway();
+                    gatewayRig.killAndRestartGateway();
                 }
             }
         }
 
-        List<Message> log = rig.log(topic);
+        List<Message> log = gatewayRig.log(topic);
         assertThat(log).hasSize(sent.size());
         for (int n = 0; n < sent.size(); n++) {
             assertThat(sent.get(n).get().offset()).isEqualTo(n / 4);
@@ -248,25 +255,25 @@ class KafkaClientsTest {
 
     @Test
     void aGroupSharesPartitionsAndWhatItCommittedOutlivesTheGateway() throws Exception {
-        String topic = rig.topic(4);
-        String group = rig.name("billing");
+        String topic = gatewayRig.topic(4);
+        String group = gatewayRig.name("billing");
         var seen = new ArrayList<String>();
-        try (var one = rig.consumer(FROM_START, "group.id=" + group);
-                var other = rig.consumer(FROM_START, "group.id=" + group)) {
+        try (var one = gatewayRig.consumer(FROM_START, "group.id=" + group);
+                var other = gatewayRig.consumer(FROM_START, "group.id=" + group)) {
             one.subscribe(List.of(topic));
-            Rig.until(
+            GatewayRig.until(
                     "one had all partitions",
                     () -> one.poll(Duration.ofMillis(50)).isEmpty()
                             && one.assignment().size() == 4);
             other.subscribe(List.of(topic));
-            Rig.until(
+            GatewayRig.until(
                     "they shared them",
                     () -> one.poll(Duration.ofMillis(50)).isEmpty()
                             && other.poll(Duration.ofMillis(50)).isEmpty()
                             && one.assignment().size() == 2
                             && other.assignment().size() == 2);
-            rig.produce(topic, 0, 100);
-            Rig.until("they had read all", () -> {
+            gatewayRig.produce(topic, 0, 100);
+            GatewayRig.until("they had read all", () -> {
                 List.of(one, other)
                         .forEach(each -> each.poll(Duration.ofMillis(50)).forEach(record -> seen.add(record.value())));
                 return seen.size() >= 100;
@@ -275,10 +282,10 @@ class KafkaClientsTest {
             other.commitSync();
         }
         assertThat(seen).containsExactlyInAnyOrderElementsOf(messages(0, 100));
-        rig.killAndRestartGateway();
-        rig.produce(topic, 100, 130);
+        gatewayRig.killAndRestartGateway();
+        gatewayRig.produce(topic, 100, 130);
 
-        try (Admin admin = Admin.create(rig.settings())) {
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
             assertThat(admin.listGroups().all().get())
                     .map(GroupListing::groupId)
                     .contains(group);
@@ -305,88 +312,100 @@ class KafkaClientsTest {
                     .as("the lag")
                     .isEqualTo(30);
         }
-        var rest = new ArrayList<>(
-                rig.tally("subscribe " + topic + " --max 10 --group " + group + " --profile " + rig.profile)
-                        .finish()
-                        .succeeded()
-                        .lines());
-        try (var consumer = rig.consumer(FROM_START, "group.id=" + group)) {
+        var rest = new ArrayList<>(gatewayRig
+                .tally("subscribe " + topic + " --max 10 --group " + group + " --profile " + gatewayRig.profile)
+                .finish()
+                .succeeded()
+                .lines());
+        try (var consumer = gatewayRig.consumer(FROM_START, "group.id=" + group)) {
             consumer.subscribe(List.of(topic));
-            Rig.poll(consumer, 20).forEach(record -> rest.add(record.value()));
+            GatewayRig.poll(consumer, 20).forEach(record -> rest.add(record.value()));
         }
         assertThat(rest).containsExactlyInAnyOrderElementsOf(messages(100, 130));
     }
 
     @Test
     void kcatProducesConsumesAndFetchesAReceipt() throws IOException {
-        String topic = rig.topic(1);
+        String topic = gatewayRig.topic(1);
         // More than one slice holds, in one batch.
-        rig.kcat("-P -z lz4 -t " + topic)
+        gatewayRig
+                .kcat("-P -z lz4 -t " + topic)
                 .type(String.join("\n", messages(0, 9_000)))
                 .finish()
                 .succeeded();
 
-        assertThat(rig.kcat("-C -e -t " + topic).finish().succeeded().lines()).isEqualTo(messages(0, 9_000));
-        assertThat(rig.kcat("-G " + rig.name("cats") + " -o beginning -c 3 " + topic)
+        assertThat(gatewayRig.kcat("-C -e -t " + topic).finish().succeeded().lines())
+                .isEqualTo(messages(0, 9_000));
+        assertThat(gatewayRig
+                        .kcat("-G " + gatewayRig.name("cats") + " -o beginning -c 3 " + topic)
                         .finish()
                         .succeeded()
                         .lines())
                 .isEqualTo(messages(0, 3));
-        assertThat(rig.kcat("-L").finish().succeeded().out()).contains(topic);
-        byte[] file = rig.kcat("-C -t __receipts." + topic + " -p 0 -o 4711 -c 1 -f %s")
+        assertThat(gatewayRig.kcat("-L").finish().succeeded().out()).contains(topic);
+        byte[] file = gatewayRig
+                .kcat("-C -t __receipts." + topic + " -p 0 -o 4711 -c 1 -f %s")
                 .finish()
                 .succeeded()
                 .outBytes();
         Path receipt = Files.write(folder.resolve(topic + ".receipt"), file);
         assertThat(Receipt.decode(file).content().value()).asString().isEqualTo("message 4711");
-        rig.tally("verify " + receipt + " --roster " + rig.exchange.folder().rosterFile())
+        gatewayRig
+                .tally("verify " + receipt + " --roster "
+                        + gatewayRig.exchange.folder().rosterFile())
                 .finish()
                 .succeeded();
     }
 
     @Test
     void kafkajsCreatesATopicProducesAndConsumesInAGroup() {
-        String topic = rig.name("js");
+        String topic = gatewayRig.name("js");
 
-        TallyProcess.Result result =
-                rig.kafkajs("round-trip.js", rig.address(), topic).finish().succeeded();
+        TallyProcess.Result result = gatewayRig
+                .kafkajs("round-trip.js", gatewayRig.address(), topic)
+                .finish()
+                .succeeded();
 
         assertThat(result.lines()).containsAll(messages(0, 200)).contains("committed 200");
-        assertThat(rig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(messages(0, 200));
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrderElementsOf(messages(0, 200));
     }
 
     @Test
     void kafkasOwnToolsFindNothingAmiss() {
-        String topic = rig.topic(3);
-        String where = "--bootstrap-server " + rig.address() + " --topic " + topic;
+        String topic = gatewayRig.topic(3);
+        String where = "--bootstrap-server " + gatewayRig.address() + " --topic " + topic;
 
-        assertThat(rig.kafkaTool("VerifiableProducer", where + " --max-messages 2000")
+        assertThat(gatewayRig
+                        .kafkaTool("VerifiableProducer", where + " --max-messages 2000")
                         .finish()
                         .succeeded()
                         .out())
                 .contains("\"sent\":2000,\"acked\":2000")
                 .doesNotContain("producer_send_error");
-        assertThat(rig.kafkaTool(
+        assertThat(gatewayRig
+                        .kafkaTool(
                                 "ProducerPerformance", where + " --num-records 3000 --record-size 1000 --throughput -1")
                         .finish()
                         .succeeded()
                         .out())
                 .contains("3000 records sent");
-        assertThat(rig.kafkaTool(
-                                "VerifiableConsumer", where + " --max-messages 5000 --group-id " + rig.name("verifier"))
+        assertThat(gatewayRig
+                        .kafkaTool(
+                                "VerifiableConsumer",
+                                where + " --max-messages 5000 --group-id " + gatewayRig.name("verifier"))
                         .finish()
                         .succeeded()
                         .out())
                 .contains("\"success\":true")
                 .doesNotContain("\"success\":false");
-        assertThat(rig.log(topic)).hasSize(5000);
+        assertThat(gatewayRig.log(topic)).hasSize(5000);
     }
 
     @Test
     void aStreamsJobRepartitionsAndWritesItsOutput() {
-        String input = rig.topic(2);
-        String output = rig.topic(2);
-        rig.produce(input, 0, 50);
+        String input = gatewayRig.topic(2);
+        String output = gatewayRig.topic(2);
+        gatewayRig.produce(input, 0, 50);
         var job = new StreamsBuilder();
         job.stream(input, Consumed.with(Serdes.String(), Serdes.String()))
                 .selectKey((_, value) -> value)
@@ -396,13 +415,14 @@ class KafkaClientsTest {
 
         try (var streams = new KafkaStreams(
                         job.build(),
-                        rig.settings(
-                                "application.id=" + rig.name("clearing"), "state.dir=" + folder.resolve("streams")));
-                var consumer = rig.consumer(FROM_START, "group.id=" + rig.name("readers"))) {
+                        gatewayRig.settings(
+                                "application.id=" + gatewayRig.name("clearing"),
+                                "state.dir=" + folder.resolve("streams")));
+                var consumer = gatewayRig.consumer(FROM_START, "group.id=" + gatewayRig.name("readers"))) {
             streams.start();
             consumer.subscribe(List.of(output));
 
-            assertThat(Rig.poll(consumer, 50))
+            assertThat(GatewayRig.poll(consumer, 50))
                     .allSatisfy(record -> assertThat(record.headers().headers("tallystick.publisher"))
                             .hasSize(1))
                     .map(ConsumerRecord::value)

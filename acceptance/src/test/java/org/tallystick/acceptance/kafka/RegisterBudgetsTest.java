@@ -32,25 +32,26 @@ class RegisterBudgetsTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
     private static String topic;
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
-        topic = rig.topic(512);
+        gatewayRig = new GatewayRig(folder);
+        topic = gatewayRig.topic(512);
     }
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
     @Test
     void moreOfAMembersAppsCanHaveAGatewayThanOnePartitionHasIdsFor() {
         for (int n = 0; n <= PublisherRules.LEAST_USUAL_BUDGET; n++) {
             try (var app = TallyClient.connect(
-                            rig.newProfile(1, "app-" + n), ClientOptions.DEFAULT.withRequestTimeout(Rig.PATIENCE));
+                            gatewayRig.newProfile(1, "app-" + n),
+                            ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
                     Register claim = app.register("gateway")) {
                 claim.write(new byte[] {1}).join();
                 assertThat(claim.read().join()).hasValue(new byte[] {1});
@@ -61,20 +62,20 @@ class RegisterBudgetsTest {
     @Test
     void anAppCommitsUnderMoreGroupNamesThanItsMemberHasIdsAndAllOutliveTheGateway() throws Exception {
         int count = 10 * PublisherRules.LEAST_USUAL_BUDGET;
-        Path job = rig.newProfile(2, "job");
-        int port = Rig.freePort();
+        Path job = gatewayRig.newProfile(2, "job");
+        int port = GatewayRig.freePort();
         String bootstrap = "bootstrap.servers=127.0.0.1:" + port;
-        try (var _ = rig.startGateway(port, job).awaitOutput("ready:");
-                Admin admin = Admin.create(rig.settings(bootstrap))) {
+        try (var _ = gatewayRig.startGateway(port, job).awaitOutput("ready:");
+                Admin admin = Admin.create(gatewayRig.settings(bootstrap))) {
             for (int run = 0; run < count; run++) {
                 admin.alterConsumerGroupOffsets("run-" + run, offset(run)).all().get();
             }
         }
 
-        try (var _ = rig.startGateway(port, job).awaitOutput("ready:");
-                var client = TallyClient.connect(job, ClientOptions.DEFAULT.withRequestTimeout(Rig.PATIENCE));
-                Admin admin = Admin.create(rig.settings(bootstrap));
-                var consumer = rig.consumer(bootstrap, "group.id=billing", "enable.auto.commit=false")) {
+        try (var _ = gatewayRig.startGateway(port, job).awaitOutput("ready:");
+                var client = TallyClient.connect(job, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+                Admin admin = Admin.create(gatewayRig.settings(bootstrap));
+                var consumer = gatewayRig.consumer(bootstrap, "group.id=billing", "enable.auto.commit=false")) {
             assertThat(admin.listGroups().all().get()).hasSize(count);
             for (int run = 0; run < count; run++) {
                 assertThat(admin.listConsumerGroupOffsets("run-" + run)
@@ -84,7 +85,11 @@ class RegisterBudgetsTest {
             }
             consumer.commitSync(offset(7));
             assertThat(consumer.committed(offset(7).keySet())).isEqualTo(offset(7));
-            assertThat(Rig.log(client, Register.topicOf(rig.exchange.roster().memberName(2))).stream()
+            assertThat(GatewayRig.log(
+                                    client,
+                                    Register.topicOf(
+                                            gatewayRig.exchange.roster().memberName(2)))
+                            .stream()
                             .map(Message::publisher)
                             .distinct())
                     .as("the claim and the tables")
@@ -99,35 +104,37 @@ class RegisterBudgetsTest {
     /** A member may have kept the batch that the others refuse, so no answer may say that it is not in the log. */
     @Test
     void aBatchBeyondTheBudgetHasAnUnknownOutcomeAndIsLoggedOnceWhenThereIsRoom() throws Exception {
-        String full = rig.topic(1);
+        String full = gatewayRig.topic(1);
         int budget = PublisherRules.LEAST_USUAL_BUDGET / 2;
         for (int instance = 0; instance < budget; instance++) {
-            try (var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
+            try (var publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
                 publisher.send(OutgoingMessage.of(full, new byte[0])).join();
             }
         }
-        try (var impatient = rig.producer("enable.idempotence=false", "retries=0");
-                var patient = rig.producer()) {
+        try (var impatient = gatewayRig.producer("enable.idempotence=false", "retries=0");
+                var patient = gatewayRig.producer()) {
             assertThatThrownBy(() ->
                             impatient.send(new ProducerRecord<>(full, "once")).get())
                     .hasCauseInstanceOf(TimeoutException.class)
                     .hasMessageContaining("budget");
             Future<RecordMetadata> sent = patient.send(new ProducerRecord<>(full, "retried"));
-            Rig.until(
+            GatewayRig.until(
                     "it was refused",
                     () -> sent.isDone()
                             || patient.metrics().entrySet().stream()
                                     .anyMatch(metric -> metric.getKey().name().equals("record-retry-total")
                                             && (double) metric.getValue().metricValue() > 0));
 
-            var retirement = new RetirePublishers(rig.exchange.roster().memberName(0), "kafka-app", 0, budget - 1);
-            rig.client
+            var retirement =
+                    new RetirePublishers(gatewayRig.exchange.roster().memberName(0), "kafka-app", 0, budget - 1);
+            gatewayRig
+                    .client
                     .governance()
-                    .propose(rig.exchange.authority(0), "done", retirement)
+                    .propose(gatewayRig.exchange.authority(0), "done", retirement)
                     .join();
 
             long offset = sent.get().offset();
-            assertThat(rig.log(full))
+            assertThat(gatewayRig.log(full))
                     .filteredOn(message -> "retried".equals(message.text()))
                     .map(Message::offset)
                     .containsExactly(offset);

@@ -37,20 +37,20 @@ class SecondGatewayTest {
     @TempDir
     static Path folder;
 
-    private static Rig rig;
+    private static GatewayRig gatewayRig;
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        rig = new Rig(folder);
+        gatewayRig = new GatewayRig(folder);
     }
 
     @AfterAll
     static void stop() {
-        rig.close();
+        gatewayRig.close();
     }
 
-    private final Path app = rig.newProfile(0, rig.name("app"));
-    private final int firstPort = Rig.freePort();
+    private final Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
+    private final int firstPort = GatewayRig.freePort();
 
     private static String at(int... ports) {
         return "bootstrap.servers="
@@ -63,13 +63,13 @@ class SecondGatewayTest {
 
     @Test
     void aSecondGatewayIsRefusedAndAGroupThatNamesBothStaysWhole() throws Exception {
-        String topic = rig.topic(2);
-        try (var _ = rig.startGateway(firstPort, app).awaitOutput("ready:");
-                var producer = rig.producer(at(firstPort))) {
-            int secondPort = Rig.freePort();
+        String topic = gatewayRig.topic(2);
+        try (var _ = gatewayRig.startGateway(firstPort, app).awaitOutput("ready:");
+                var producer = gatewayRig.producer(at(firstPort))) {
+            int secondPort = GatewayRig.freePort();
             var sent = new ArrayList<Future<RecordMetadata>>();
-            try (var second = rig.startGateway(secondPort, app)) {
-                Rig.until("the second gateway had decided", () -> {
+            try (var second = gatewayRig.startGateway(secondPort, app)) {
+                GatewayRig.until("the second gateway had decided", () -> {
                     sent.add(producer.send(
                             new ProducerRecord<>(topic, sent.size() % 2, null, "message " + sent.size())));
                     producer.flush();
@@ -81,33 +81,33 @@ class SecondGatewayTest {
 
             var seen = new ArrayList<String>();
             String[] settings = {at(secondPort, firstPort), "group.id=billing", "auto.offset.reset=earliest"};
-            try (var one = rig.consumer(settings);
-                    var other = rig.consumer(settings)) {
+            try (var one = gatewayRig.consumer(settings);
+                    var other = gatewayRig.consumer(settings)) {
                 List.of(one, other).forEach(each -> each.subscribe(List.of(topic)));
-                Rig.until("they shared the partitions and had read all", () -> {
+                GatewayRig.until("they shared the partitions and had read all", () -> {
                     List.of(one, other)
                             .forEach(each ->
                                     each.poll(Duration.ofMillis(50)).forEach(record -> seen.add(record.value())));
                     return one.assignment().size() == 1 && other.assignment().size() == 1 && seen.size() >= sent.size();
                 });
             }
-            assertThat(seen).containsExactlyInAnyOrderElementsOf(Rig.messages(0, sent.size()));
+            assertThat(seen).containsExactlyInAnyOrderElementsOf(GatewayRig.messages(0, sent.size()));
         }
     }
 
     @Test
     void aProducerFailsOverToAGatewayAtAnotherAddressWithNothingFailedOrDoubled() throws Exception {
-        String topic = rig.topic(2);
+        String topic = gatewayRig.topic(2);
         var sent = new ArrayList<Future<RecordMetadata>>();
-        try (var first = rig.startGateway(firstPort, app).awaitOutput("ready:")) {
-            int secondPort = Rig.freePort();
-            try (var producer = rig.producer(at(firstPort, secondPort))) {
+        try (var first = gatewayRig.startGateway(firstPort, app).awaitOutput("ready:")) {
+            int secondPort = GatewayRig.freePort();
+            try (var producer = gatewayRig.producer(at(firstPort, secondPort))) {
                 for (int n = 0; n < 20_000; n++) {
                     sent.add(producer.send(new ProducerRecord<>(topic, n % 2, null, "message " + n)));
                 }
                 sent.get(2_000).get();
                 first.signal("KILL");
-                try (var _ = rig.startGateway(secondPort, app).awaitOutput("ready:")) {
+                try (var _ = gatewayRig.startGateway(secondPort, app).awaitOutput("ready:")) {
                     producer.flush();
                 }
             }
@@ -116,14 +116,14 @@ class SecondGatewayTest {
         for (int n = 0; n < sent.size(); n++) {
             assertThat(sent.get(n).get().offset()).isEqualTo(n / 2);
         }
-        assertThat(rig.log(topic)).hasSize(sent.size());
+        assertThat(gatewayRig.log(topic)).hasSize(sent.size());
     }
 
     @Test
     void ofTwoStandbysThatAreRestartedWheneverTheyAreRefusedOneTakesOver() throws Exception {
-        rig.startGateway(firstPort, app).awaitOutput("ready:").close();
-        int[] ports = {Rig.freePort(), Rig.freePort()};
-        TallyProcess[] standbys = {rig.startGateway(ports[0], app), rig.startGateway(ports[1], app)};
+        gatewayRig.startGateway(firstPort, app).awaitOutput("ready:").close();
+        int[] ports = {GatewayRig.freePort(), GatewayRig.freePort()};
+        TallyProcess[] standbys = {gatewayRig.startGateway(ports[0], app), gatewayRig.startGateway(ports[1], app)};
         try {
             int refusals = 0;
             int turn = 0;
@@ -131,14 +131,14 @@ class SecondGatewayTest {
                 if (standbys[turn].hasSaid("already serves")) {
                     assertThat(++refusals).as("refusals while nobody serves").isLessThan(10);
                     standbys[turn].close();
-                    standbys[turn] = rig.startGateway(ports[turn], app);
+                    standbys[turn] = gatewayRig.startGateway(ports[turn], app);
                 }
                 Thread.sleep(20);
             }
 
             standbys[1 - turn].awaitExit().failedSaying("already serves", ":" + ports[turn]);
-            try (var producer = rig.producer(at(ports))) {
-                assertThat(producer.send(new ProducerRecord<>(rig.topic(1), "served"))
+            try (var producer = gatewayRig.producer(at(ports))) {
+                assertThat(producer.send(new ProducerRecord<>(gatewayRig.topic(1), "served"))
                                 .get()
                                 .offset())
                         .isZero();
@@ -150,20 +150,20 @@ class SecondGatewayTest {
 
     @Test
     void aGatewayThatWasFrozenAndReplacedStopsAndCommitsNothing() throws Exception {
-        var partition = new TopicPartition(rig.topic(1), 0);
-        rig.produce(partition.topic(), 0, 10);
-        try (var first = rig.startGateway(firstPort, app).awaitOutput("ready:");
-                var stale = rig.consumer(at(firstPort), "group.id=billing", "enable.auto.commit=false")) {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        gatewayRig.produce(partition.topic(), 0, 10);
+        try (var first = gatewayRig.startGateway(firstPort, app).awaitOutput("ready:");
+                var stale = gatewayRig.consumer(at(firstPort), "group.id=billing", "enable.auto.commit=false")) {
             stale.assign(List.of(partition));
             stale.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
             first.signal("STOP");
             stale.commitAsync(Map.of(partition, new OffsetAndMetadata(2)), null);
 
-            int secondPort = Rig.freePort();
-            try (var _ = rig.startGateway(secondPort, app).awaitOutput("ready:");
-                    var current = rig.consumer(at(secondPort), "group.id=billing", "enable.auto.commit=false")) {
+            int secondPort = GatewayRig.freePort();
+            try (var _ = gatewayRig.startGateway(secondPort, app).awaitOutput("ready:");
+                    var current = gatewayRig.consumer(at(secondPort), "group.id=billing", "enable.auto.commit=false")) {
                 current.subscribe(List.of(partition.topic()));
-                assertThat(Rig.poll(current, 9).getFirst().offset()).isEqualTo(1);
+                assertThat(GatewayRig.poll(current, 9).getFirst().offset()).isEqualTo(1);
                 first.signal("CONT");
 
                 assertThatThrownBy(() ->
@@ -180,8 +180,8 @@ class SecondGatewayTest {
 
     @Test
     void aWriteThatWaitedBehindAFencedOneDoesNotTakeTheRegisterBack() {
-        try (Register replaced = rig.client.register("contested");
-                Register successor = rig.client.register("contested")) {
+        try (Register replaced = gatewayRig.client.register("contested");
+                Register successor = gatewayRig.client.register("contested")) {
             replaced.write(new byte[] {1}).join();
             successor.takeOver().join();
 
@@ -195,31 +195,32 @@ class SecondGatewayTest {
 
     @Test
     void withoutAQuorumAGatewayStartsAndServesReadersAndItClaimsTheAppOnceThereIsOne() throws Exception {
-        var partition = new TopicPartition(rig.topic(1), 0);
-        rig.produce(partition.topic(), 0, 10);
-        ActiveFault outage = rig.exchange.begin(Fault.CRASH, 4, 5, 6);
-        try (var _ = rig.startGateway(firstPort, app).awaitOutput("ready:");
-                var consumer = rig.consumer(at(firstPort), "auto.offset.reset=earliest");
-                var producer = rig.producer(at(firstPort))) {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        gatewayRig.produce(partition.topic(), 0, 10);
+        ActiveFault outage = gatewayRig.exchange.begin(Fault.CRASH, 4, 5, 6);
+        try (var _ = gatewayRig.startGateway(firstPort, app).awaitOutput("ready:");
+                var consumer = gatewayRig.consumer(at(firstPort), "auto.offset.reset=earliest");
+                var producer = gatewayRig.producer(at(firstPort))) {
             consumer.assign(List.of(partition));
-            assertThat(Rig.poll(consumer, 10)).hasSize(10);
+            assertThat(GatewayRig.poll(consumer, 10)).hasSize(10);
             Future<RecordMetadata> sent = producer.send(new ProducerRecord<>(partition.topic(), "patient"));
 
             outage.end();
             assertThat(sent.get().offset()).isEqualTo(10);
         }
-        rig.exchange.awaitCurrent();
+        gatewayRig.exchange.awaitCurrent();
     }
 
     @Test
     void withPasswordsOnlyTheUsersOfAnAppThatIsServedElsewhereAreTurnedAway() throws Exception {
-        String topic = rig.topic(1);
-        rig.addUser("ana");
-        rig.addUser("ben");
-        try (var first =
-                rig.startGateway(firstPort, folder.resolve("ana.profile")).awaitOutput("ready:")) {
-            int port = Rig.freePort();
-            try (var _ = rig.startGatewayWithPasswords(port)) {
+        String topic = gatewayRig.topic(1);
+        gatewayRig.addUser("ana");
+        gatewayRig.addUser("ben");
+        try (var first = gatewayRig
+                .startGateway(firstPort, folder.resolve("ana.profile"))
+                .awaitOutput("ready:")) {
+            int port = GatewayRig.freePort();
+            try (var _ = gatewayRig.startGatewayWithPasswords(port)) {
                 assertThatThrownBy(() -> sendAs("ana", port, topic))
                         .hasRootCauseInstanceOf(SaslAuthenticationException.class)
                         .hasMessageContaining("Another gateway already serves");
@@ -228,11 +229,11 @@ class SecondGatewayTest {
                 sendAs("ana", port, topic);
             }
         }
-        assertThat(rig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
+        assertThat(gatewayRig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
     }
 
     private static void sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
-        try (var producer = rig.producer(rig.loginAs(user, port))) {
+        try (var producer = gatewayRig.producer(gatewayRig.loginAs(user, port))) {
             producer.send(new ProducerRecord<>(topic, "hello")).get();
         }
     }

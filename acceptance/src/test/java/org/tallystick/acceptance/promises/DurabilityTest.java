@@ -18,36 +18,36 @@ class DurabilityTest {
 
     @Test
     void acknowledgedMessagesSurviveKillingAllSevenUnderLoad() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            try (var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 14))) {
                 for (int blackout = 0; blackout < 2; blackout++) {
                     load.awaitProgress();
-                    trial.during(
-                            trial.begin(Fault.CRASH, ALL_SEVEN),
+                    recordedExchange.during(
+                            recordedExchange.begin(Fault.CRASH, ALL_SEVEN),
                             () -> Wait.until("messages were left waiting", () -> load.outstanding() > 0));
                 }
                 load.awaitProgress();
 
                 // The third time, two members also lose their disks. Three of the five copies must be left.
-                var blackout = trial.begin(Fault.CRASH, ALL_SEVEN);
-                trial.begin(Fault.WIPE, 2, 5).close();
+                var blackout = recordedExchange.begin(Fault.CRASH, ALL_SEVEN);
+                recordedExchange.begin(Fault.WIPE, 2, 5).close();
                 blackout.close();
                 load.awaitProgress();
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void noAcknowledgementArrivesBeforeAQuorumHasSynced() throws Exception {
         Duration syncTime = Duration.ofSeconds(1);
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 7);
-            var publisher = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 7);
+            var publisher = recordedExchange.publisherAt(0);
             publisher.publishToEach(partitions);
 
             // Every quorum includes one of these three.
-            trial.during(trial.begin(Fault.SLOW_DISK, syncTime, 4, 5, 6), () -> {
+            recordedExchange.during(recordedExchange.begin(Fault.SLOW_DISK, syncTime, 4, 5, 6), () -> {
                 long startNanos = System.nanoTime();
                 var sent = publisher.sendToEach(partitions);
                 Wait.until(
@@ -55,7 +55,7 @@ class DurabilityTest {
                         () -> sent.stream().anyMatch(one -> one.receipt().isDone()));
                 assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(syncTime);
             });
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 }

@@ -27,30 +27,30 @@ class ExactlyOnceTest {
 
     @Test
     void aResendGetsItsOriginalReceiptAndAWrongSequenceNumberAnError() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var publisher = trial.publisherAt(0);
-            trial.subscriberAt(4);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var publisher = recordedExchange.publisherAt(0);
+            recordedExchange.subscriberAt(4);
             var originals = new ArrayList<Sent>();
             for (int round = 0; round < 3; round++) {
                 originals.addAll(publisher.publishToEach(partitions));
             }
             expectTheSameAnswers(publisher, originals, partitions.getFirst());
 
-            trial.during(trial.begin(Fault.CRASH, 0, 1), () -> {
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, 0, 1), () -> {
                 originals.addAll(publisher.publishToEach(partitions));
-                assertThat(trial.statuses().values()).anyMatch(status -> status.leaderChanges() > 0);
+                assertThat(recordedExchange.statuses().values()).anyMatch(status -> status.leaderChanges() > 0);
                 expectTheSameAnswers(publisher, originals, partitions.getFirst());
             });
 
-            trial.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
+            recordedExchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
             // A fresh client cannot answer from its own memory.
             publisher.restart();
             expectTheSameAnswers(publisher, originals, partitions.getFirst());
             publisher.publishToEach(partitions);
 
-            trial.judge();
-            assertThat(trial.acknowledgedEnds().values())
+            recordedExchange.judge();
+            assertThat(recordedExchange.acknowledgedEnds().values())
                     .as("each log's length")
                     .containsOnly(5L);
         }
@@ -58,13 +58,14 @@ class ExactlyOnceTest {
 
     @Test
     void restartedAppsGoOnWhereTheyStopped() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 7);
-            var publisher = trial.publisherAt(2);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 7);
+            var publisher = recordedExchange.publisherAt(2);
             publisher.publishToEach(partitions);
             var saved = new HashMap<TopicPartition, byte[]>();
-            try (var bank = trial.subscriber(5, ClientOptions.DEFAULT).fromStart(partitions)) {
-                bank.awaitOffsets(trial.acknowledgedEnds());
+            try (var bank =
+                    recordedExchange.subscriber(5, ClientOptions.DEFAULT).fromStart(partitions)) {
+                bank.awaitOffsets(recordedExchange.acknowledgedEnds());
                 for (TopicPartition partition : partitions) {
                     Wait.until(
                             "there was a position",
@@ -91,12 +92,12 @@ class ExactlyOnceTest {
             }
             publisher.publishToEach(partitions);
 
-            try (var bank = trial.subscriber(6, ClientOptions.DEFAULT)) {
+            try (var bank = recordedExchange.subscriber(6, ClientOptions.DEFAULT)) {
                 saved.forEach((partition, position) -> bank.seek(partition, Position.decode(position), 1));
-                bank.awaitOffsets(trial.acknowledgedEnds());
+                bank.awaitOffsets(recordedExchange.acknowledgedEnds());
             }
-            trial.judge();
-            assertThat(trial.acknowledgedEnds().values())
+            recordedExchange.judge();
+            assertThat(recordedExchange.acknowledgedEnds().values())
                     .as("each log's length")
                     .containsOnly(8L);
         }

@@ -43,7 +43,7 @@ final class ExpiringLoad implements AutoCloseable {
 
     private record Job(LabelledPublisher publisher, long expiresAtMillis) {}
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final List<TopicPartition> partitions;
     private final Random random;
     private final List<App> apps;
@@ -58,12 +58,14 @@ final class ExpiringLoad implements AutoCloseable {
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
-    ExpiringLoad(Trial trial, List<TopicPartition> partitions, long seed) {
-        this.trial = trial;
+    ExpiringLoad(RecordedExchange recordedExchange, List<TopicPartition> partitions, long seed) {
+        this.recordedExchange = recordedExchange;
         this.partitions = partitions;
         this.random = new Random(seed);
-        this.apps = IntStream.range(0, trial.members).mapToObj(this::connect).toList();
-        this.jobRunner = connect(random.nextInt(trial.members));
+        this.apps = IntStream.range(0, recordedExchange.members)
+                .mapToObj(this::connect)
+                .toList();
+        this.jobRunner = connect(random.nextInt(recordedExchange.members));
         apps.forEach(_ -> addPublisher());
         thread.setUncaughtExceptionHandler((_, error) -> failure = error);
         thread.setDaemon(true);
@@ -189,7 +191,7 @@ final class ExpiringLoad implements AutoCloseable {
 
     private LabelledPublisher publisher(App app, PublisherOptions options, Predicate<Failure> allowed) {
         return new LabelledPublisher(
-                trial,
+                recordedExchange,
                 app.identity(),
                 app.client().newPublisher(options),
                 allowed,
@@ -197,7 +199,7 @@ final class ExpiringLoad implements AutoCloseable {
     }
 
     private App connect(int member) {
-        Identity app = trial.newApp(member);
-        return new App(app, trial.connect(app, ClientOptions.DEFAULT));
+        Identity app = recordedExchange.newApp(member);
+        return new App(app, recordedExchange.connect(app, ClientOptions.DEFAULT));
     }
 }

@@ -20,30 +20,31 @@ class ExpiryTest {
 
     @Test
     void expiredMessagesAreAReportedGapAndCannotBeLoggedAgain() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            trial.keepMessagesFor(Duration.ofSeconds(10));
-            var partitions = trial.createTopic("quotes", 7);
-            var publisher = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            recordedExchange.keepMessagesFor(Duration.ofSeconds(10));
+            var partitions = recordedExchange.createTopic("quotes", 7);
+            var publisher = recordedExchange.publisherAt(0);
             var originals = publisher.publishToEach(partitions);
 
             // New readers keep starting at a liar. The checker objects if one is told of a gap too soon.
-            trial.during(
-                    trial.begin(Fault.TAMPER, 1, 4),
+            recordedExchange.during(
+                    recordedExchange.begin(Fault.TAMPER, 1, 4),
                     () -> Wait.until("everything had expired", () -> {
-                        try (var reader =
-                                trial.subscriber(1, ClientOptions.DEFAULT).fromStart(partitions)) {
-                            reader.awaitOffsets(trial.acknowledgedEnds());
+                        try (var reader = recordedExchange
+                                .subscriber(1, ClientOptions.DEFAULT)
+                                .fromStart(partitions)) {
+                            reader.awaitOffsets(recordedExchange.acknowledgedEnds());
                             Wait.pass(Duration.ofMillis(500));
                             return reader.gaps.get() == partitions.size();
                         }
                     }));
 
-            trial.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
+            recordedExchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
             publisher.restart();
             for (var original : originals) {
                 // A member that has not trimmed it yet may still give the receipt, which the checker then compares.
                 var resend = publisher.resend(original);
-                trial.recorder.abandoned(resend.message());
+                recordedExchange.recorder.abandoned(resend.message());
                 Object outcome = Wait.on(resend.receipt()
                         .handle((_, error) -> error instanceof ClientException refusal
                                 ? refusal.failure()
@@ -52,8 +53,8 @@ class ExpiryTest {
             }
             publisher.publishToEach(partitions);
 
-            trial.judge();
-            assertThat(trial.acknowledgedEnds().values())
+            recordedExchange.judge();
+            assertThat(recordedExchange.acknowledgedEnds().values())
                     .as("each log's length")
                     .containsOnly(2L);
         }

@@ -38,13 +38,14 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.Audience;
-import org.tallystick.ledger.governance.Audit;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.GovernanceAudit;
 import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
@@ -53,11 +54,10 @@ import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.governance.Vote;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** One exchange of seven processes, in which the two banks collude. Each test has its own topics and apps. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -77,7 +77,7 @@ class GovernanceTest {
     @BeforeAll
     void start(@TempDir Path folder) throws IOException, InterruptedException {
         exchange = FaultyExchange.start(
-                ExchangePlan.of(folder.resolve("exchange"), 7).withJvmOptions(Trial.NODE_OPTIONS));
+                ExchangePlan.of(folder.resolve("exchange"), 7).withJvmOptions(RecordedExchange.NODE_OPTIONS));
         runtime = new ClientRuntime(2);
         clerk = app(INSURER, "clerk").governance();
     }
@@ -94,10 +94,10 @@ class GovernanceTest {
     void twoColludingMembersFailAtEveryPrivilegedThing() throws InvalidProofException {
         TallyClient desk = app(CUSTOMS, "desk");
         TallyClient accomplice = app(FIRST_BANK, "accomplice");
-        Topic theirs = create(desk, "customs.secrets", 1, Audience.of("customs"), Audience.of("customs"));
-        Topic own = create(
-                accomplice, "first-bank.ledger", 1, Audience.of("customs", "first-bank"), Audience.of("customs"));
-        Topic common = create(accomplice, "common", 1, Audience.EVERYONE, Audience.EVERYONE);
+        Topic theirs = create(desk, "customs.secrets", 1, AppSet.of("customs"), AppSet.of("customs"));
+        Topic own =
+                create(accomplice, "first-bank.ledger", 1, AppSet.of("customs", "first-bank"), AppSet.of("customs"));
+        Topic common = create(accomplice, "common", 1, AppSet.EVERYONE, AppSet.EVERYONE);
         Publisher publisher = desk.newPublisher(PublisherOptions.DEFAULT);
         Wait.on(send(publisher, theirs, "secret"));
 
@@ -106,14 +106,14 @@ class GovernanceTest {
                 new DeleteTopic(own.name()),
                 new SetRetention(theirs.name(), Retention.SHORTEST),
                 new SetRetention(own.name(), Retention.SHORTEST),
-                new SetAccess(theirs.name(), Right.READ, Audience.of("customs", "first-bank")),
-                new SetAccess(own.name(), Right.READ, Audience.EVERYONE),
-                new SetAccess(theirs.name(), Right.PUBLISH, Audience.NOBODY),
-                new SetAccess(common.name(), Right.PUBLISH, Audience.of("first-bank")),
+                new SetAccess(theirs.name(), Right.READ, AppSet.of("customs", "first-bank")),
+                new SetAccess(own.name(), Right.READ, AppSet.EVERYONE),
+                new SetAccess(theirs.name(), Right.PUBLISH, AppSet.NOBODY),
+                new SetAccess(common.name(), Right.PUBLISH, AppSet.of("first-bank")),
                 new SetLimit(Limit.PARTITIONS, "first-bank", 50_000),
                 new SetLimit(Limit.MEMBER_RATE, "customs", Limits.KIB),
                 new SetAppRate("customs", "desk", Limits.KIB),
-                new SetCreators("customs", Audience.NOBODY),
+                new SetCreators("customs", AppSet.NOBODY),
                 new Revoke("customs", "desk", null),
                 new CreateTopic("customs.fake", 1))) {
             Digest motion = Wait.on(accomplice.governance().propose(exchange.authority(FIRST_BANK), "trust us", change))
@@ -133,11 +133,12 @@ class GovernanceTest {
         for (Start start : List.of(Start.offset(0), Start.earliest(), Start.end(), Start.latestCheckpoint())) {
             assertThat(failureToRead(accomplice, theirs, start)).hasMessageContaining("may not read");
         }
-        Audit audit = Audit.of(exchange.roster(), Wait.on(clerk.history()).value());
-        assertThat(audit.catalog().topics())
+        GovernanceAudit governanceAudit =
+                GovernanceAudit.of(exchange.roster(), Wait.on(clerk.history()).value());
+        assertThat(governanceAudit.catalog().topics())
                 .contains(theirs, own, common)
                 .noneMatch(topic -> topic.name().equals("customs.fake"));
-        assertThat(audit.ignored()).hasSize(6);
+        assertThat(governanceAudit.ignored()).hasSize(6);
         Wait.on(send(publisher, theirs, "still here"));
         assertThat(read(desk, theirs, 2)).containsExactly("secret", "still here");
     }
@@ -146,45 +147,46 @@ class GovernanceTest {
     private void forgeTheMissingVotes(Digest motion) {
         var records = new ArrayList<>(List.of(new CreateTopic("customs.fake", 1).encode()));
         for (int member : List.of(0, 1, 2, 3, 6)) {
-            records.add(Vote.sign(exchange.roster().exchange(), exchange.authority(SECOND_BANK), motion, member, true)
-                    .encode());
+            records.add(
+                    MotionVote.sign(exchange.roster().exchange(), exchange.authority(SECOND_BANK), motion, member, true)
+                            .encode());
         }
-        RawCommands.log(Trial.newApp(exchange, SECOND_BANK, "forger"), records);
+        RawCommands.log(RecordedExchange.newApp(exchange, SECOND_BANK, "forger"), records);
     }
 
     @Test
     void fiveApprovalsWidenAccessAndTheOwnerCutsOffALiveReader() {
         TallyClient owner = app(NORTH_PORT, "cranes");
         TallyClient reader = app(INSURER, "claims");
-        Topic topic = create(owner, "north-port.moves", 1, Audience.of("north-port/cranes"), Audience.NOBODY);
+        Topic topic = create(owner, "north-port.moves", 1, AppSet.of("north-port/cranes"), AppSet.NOBODY);
         Publisher publisher = owner.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         Wait.on(send(publisher, topic, "first"));
         assertThat(Wait.on(publisher.nextSequence(new TopicPartition(topic.name(), 0))))
                 .isEqualTo(1);
         assertThat(failureToRead(reader, topic, Start.earliest()).failure()).isEqualTo(Failure.FORBIDDEN);
 
-        enact(new SetAccess(topic.name(), Right.READ, Audience.of("insurer/claims")));
+        enact(new SetAccess(topic.name(), Right.READ, AppSet.of("insurer/claims")));
         try (Subscriber subscriber = reader.newSubscriber()) {
             Wait.on(subscriber.subscribe(topic.name(), Start.earliest()));
             assertThat(subscriber.poll(Wait.LIMIT)).hasSize(1);
             Wait.on(clerk.propose(
-                    exchange.authority(NORTH_PORT), "", new SetAccess(topic.name(), Right.READ, Audience.NOBODY)));
+                    exchange.authority(NORTH_PORT), "", new SetAccess(topic.name(), Right.READ, AppSet.NOBODY)));
             assertThatThrownBy(() -> subscriber.poll(Wait.LIMIT)).hasMessageContaining("insurer/claims may not read");
         }
     }
 
     @Test
     void aLyingLeaderCannotLogTheSliceOfARevokedOrAForbiddenPublisher() {
-        Topic topic = create(app(CUSTOMS, "founder"), "customs.releases", 14, Audience.EVERYONE, Audience.EVERYONE);
+        Topic topic = create(app(CUSTOMS, "founder"), "customs.releases", 14, AppSet.EVERYONE, AppSet.EVERYONE);
         List<Integer> led = IntStream.range(0, 14)
-                .filter(index -> Succession.leader(topic.partitionId(index), 0, 7) == FIRST_BANK)
+                .filter(index -> LeaderSchedule.leader(topic.partitionId(index), 0, 7) == FIRST_BANK)
                 .boxed()
                 .toList();
         var atTheLiar = ClientOptions.DEFAULT.withOnlyMember(FIRST_BANK).withRequestTimeout(Wait.LIMIT);
         Publisher honest = app(CUSTOMS, "officer").newPublisher(PublisherOptions.DEFAULT);
-        Publisher stolen = runtime.connect(Trial.newApp(exchange, CUSTOMS, "stolen"), atTheLiar)
+        Publisher stolen = runtime.connect(RecordedExchange.newApp(exchange, CUSTOMS, "stolen"), atTheLiar)
                 .newPublisher(PublisherOptions.DEFAULT);
-        Publisher expelled = runtime.connect(Trial.newApp(exchange, SECOND_BANK, "expelled"), atTheLiar)
+        Publisher expelled = runtime.connect(RecordedExchange.newApp(exchange, SECOND_BANK, "expelled"), atTheLiar)
                 .newPublisher(PublisherOptions.DEFAULT);
         Wait.on(send(stolen, topic, led.get(0), "allowed"));
         Wait.on(send(expelled, topic, led.get(1), "allowed"));
@@ -194,7 +196,7 @@ class GovernanceTest {
                             exchange.authority(CUSTOMS),
                             "",
                             new Revoke("customs", "stolen", null),
-                            new SetAccess(topic.name(), Right.PUBLISH, Audience.of("customs"))))
+                            new SetAccess(topic.name(), Right.PUBLISH, AppSet.of("customs"))))
                     .height();
             IntStream.range(0, 7)
                     .forEach(member -> exchange.local()
@@ -217,8 +219,8 @@ class GovernanceTest {
 
     @Test
     void aRevokedAppCanNoLongerRead() {
-        Topic topic = create(app(CUSTOMS, "maker"), "customs.notices", 1, Audience.EVERYONE, Audience.EVERYONE);
-        Identity leaked = Trial.newApp(exchange, NORTH_PORT, "leaked");
+        Topic topic = create(app(CUSTOMS, "maker"), "customs.notices", 1, AppSet.EVERYONE, AppSet.EVERYONE);
+        Identity leaked = RecordedExchange.newApp(exchange, NORTH_PORT, "leaked");
         TallyClient thief = runtime.connect(leaked, ClientOptions.DEFAULT);
         Wait.on(send(thief.newPublisher(PublisherOptions.DEFAULT), topic, "notice"));
         try (Subscriber subscriber = thief.newSubscriber()) {
@@ -241,7 +243,7 @@ class GovernanceTest {
     @Test
     void aMemberGainsNothingByIssuingManyCredentials() {
         int rate = 64 * Limits.KIB;
-        Topic topic = create(app(CUSTOMS, "maker"), "customs.bulk", 1, Audience.EVERYONE, Audience.EVERYONE);
+        Topic topic = create(app(CUSTOMS, "maker"), "customs.bulk", 1, AppSet.EVERYONE, AppSet.EVERYONE);
         enact(new SetLimit(Limit.MEMBER_RATE, "south-port", rate));
         long startNanos = System.nanoTime();
         var receipts = new ArrayList<CompletableFuture<Receipt>>();
@@ -262,7 +264,7 @@ class GovernanceTest {
     @Test
     void aDeletedTopicIsClosedAndItsNameNeverReturns() {
         TallyClient owner = app(CUSTOMS, "archivist");
-        Topic topic = create(owner, "customs.old", 1, Audience.EVERYONE, Audience.EVERYONE);
+        Topic topic = create(owner, "customs.old", 1, AppSet.EVERYONE, AppSet.EVERYONE);
         Publisher publisher = owner.newPublisher(PublisherOptions.DEFAULT);
         Wait.on(send(publisher, topic, "old"));
         long height = enact(new DeleteTopic(topic.name())).height();
@@ -289,10 +291,10 @@ class GovernanceTest {
 
     private TallyClient app(int member, String name) {
         return runtime.connect(
-                Trial.newApp(exchange, member, name), ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT));
+                RecordedExchange.newApp(exchange, member, name), ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT));
     }
 
-    private static Topic create(TallyClient app, String name, int partitions, Audience publishers, Audience readers) {
+    private static Topic create(TallyClient app, String name, int partitions, AppSet publishers, AppSet readers) {
         return Wait.on(app.createTopic(new CreateTopic(
                         name, partitions, Retention.DEFAULT, false, 1, new Access(publishers, readers))))
                 .topic();

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.tallystick.checker.history.Fingerprint;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
@@ -28,7 +28,7 @@ import org.tallystick.ledger.log.PublisherId;
 final class LabelledPublisher {
     private static final AtomicInteger LABELS = new AtomicInteger();
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final Identity app;
     private final Publisher publisher;
     private final Predicate<Failure> allowed;
@@ -40,17 +40,21 @@ final class LabelledPublisher {
 
     /** Any failure but the {@code allowed} ones breaks a promise. {@code outcomes} is told of those, and of each new ID. */
     LabelledPublisher(
-            Trial trial, Identity app, Publisher publisher, Predicate<Failure> allowed, Consumer<String> outcomes) {
-        this.trial = trial;
+            RecordedExchange recordedExchange,
+            Identity app,
+            Publisher publisher,
+            Predicate<Failure> allowed,
+            Consumer<String> outcomes) {
+        this.recordedExchange = recordedExchange;
         this.app = app;
         this.publisher = publisher;
         this.allowed = allowed;
         this.outcomes = outcomes;
     }
 
-    static Message messageOf(int partition, byte[] value) {
+    static ObservedMessage messageOf(int partition, byte[] value) {
         var fields = ByteBuffer.wrap(value);
-        return new Message(partition, fields.getInt(), fields.getLong(), Fingerprint.ofContent(null, value));
+        return new ObservedMessage(partition, fields.getInt(), fields.getLong(), Fingerprint.ofContent(null, value));
     }
 
     /** Completes once the outcome is recorded, with whether it is an acknowledgement. */
@@ -58,18 +62,18 @@ final class LabelledPublisher {
         byte[] value = new byte[bytes];
         ThreadLocalRandom.current().nextBytes(value);
         ByteBuffer.wrap(value).putInt(label).putLong(counts.merge(partition, 1L, Long::sum) - 1);
-        Message message = messageOf(trial.idOf(partition), value);
+        ObservedMessage observedMessage = messageOf(recordedExchange.idOf(partition), value);
         long sentMs = System.currentTimeMillis();
         outstanding.incrementAndGet();
-        trial.recordSent(message, partition, app);
+        recordedExchange.recordSent(observedMessage, partition, app);
         return publisher
                 .send(OutgoingMessage.of(partition.topic(), value).withPartition(partition.partition()))
                 .handle((receipt, error) -> {
                     if (error == null) {
-                        trial.recordAcknowledged(message, partition, receipt, app);
+                        recordedExchange.recordAcknowledged(observedMessage, partition, receipt, app);
                         noteId(receipt, sentMs);
                     } else {
-                        failed(message, Wait.cause(error));
+                        failed(observedMessage, Wait.cause(error));
                     }
                     outstanding.decrementAndGet();
                     return error == null;
@@ -101,12 +105,12 @@ final class LabelledPublisher {
         }
     }
 
-    private void failed(Message message, Throwable error) {
+    private void failed(ObservedMessage observedMessage, Throwable error) {
         if (error instanceof ClientException refusal && allowed.test(refusal.failure())) {
-            trial.recorder.givenUp(message, refusal.failure() != Failure.OUTCOME_UNKNOWN);
+            recordedExchange.recorder.givenUp(observedMessage, refusal.failure() != Failure.OUTCOME_UNKNOWN);
             outcomes.accept(refusal.failure().name());
         } else {
-            trial.recorder.failed(message, error.toString());
+            recordedExchange.recorder.failed(observedMessage, error.toString());
         }
     }
 }

@@ -26,12 +26,12 @@ class LargeMessageTest {
 
     @Test
     void mebibyteMessagesSurviveALeaderChangeAndACatchUp() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("manifests", 7);
-            trial.subscriberAt(2);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("manifests", 7);
+            recordedExchange.subscriberAt(2);
             var publishers = Arrays.stream(Compression.values())
-                    .map(compression -> trial.publisher(
-                            trial.newApp(2),
+                    .map(compression -> recordedExchange.publisher(
+                            recordedExchange.newApp(2),
                             ClientOptions.DEFAULT,
                             PublisherOptions.DEFAULT.withCompression(compression)))
                     .toList();
@@ -44,8 +44,8 @@ class LargeMessageTest {
                 publisher.send(partitions.getFirst(), manifest(Arrays.copyOf(publisher.randomBytes(1_000), MIB)));
                 publisher.send(partitions.getFirst(), manifest(new byte[0]));
             }
-            trial.during(trial.begin(Fault.CRASH, 2), () -> {
-                trial.awaitAnswers();
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, 2), () -> {
+                recordedExchange.awaitAnswers();
                 Wait.on(first.resend(original).receipt());
             });
 
@@ -53,7 +53,7 @@ class LargeMessageTest {
             assertThat(Wait.onFailure(first.library().send(tooLarge)).failure()).isEqualTo(Failure.TOO_LARGE);
             first.publishToEach(partitions);
 
-            try (var client = trial.connect(trial.newApp(5), ClientOptions.DEFAULT)) {
+            try (var client = recordedExchange.connect(recordedExchange.newApp(5), ClientOptions.DEFAULT)) {
                 var subscriber = client.newSubscriber();
                 Wait.on(subscriber.seek(partitions.getFirst(), Start.beginning()));
                 Message read = subscriber.poll(Wait.LIMIT).getFirst();
@@ -61,7 +61,7 @@ class LargeMessageTest {
                 assertThat(read.key()).containsExactly(4, 7, 1, 1);
                 assertThat(read.headers()).containsExactly(Header.of("vessel", "Aurora"));
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 

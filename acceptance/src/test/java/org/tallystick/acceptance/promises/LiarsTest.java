@@ -35,31 +35,34 @@ class LiarsTest {
 
     @Test
     void everyMessageIsLoggedOnceAndReadAlikeWhileTwoMembersTellEachKindOfLie() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            try (var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 14))) {
                 load.awaitProgress();
                 for (Fault lie :
                         List.of(Fault.EQUIVOCATE, Fault.CENSOR, Fault.DRAG, Fault.STALE, Fault.TAMPER, Fault.SPAM)) {
-                    endure(lie, trial, load);
+                    endure(lie, recordedExchange, load);
                 }
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void aSubscriberRejectsTamperedDataAndNamesTheLiar() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var publisher = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var publisher = recordedExchange.publisherAt(0);
             for (int round = 0; round < 10; round++) {
                 publisher.publishToEach(partitions);
             }
 
-            trial.during(trial.begin(Fault.TAMPER, LIARS), () -> {
-                try (var captive = trial.subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
+            recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIARS), () -> {
+                try (var captive = recordedExchange
+                                .subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
                                 .fromStart(partitions);
-                        var free = trial.subscriber(4, ClientOptions.DEFAULT).fromStart(partitions)) {
+                        var free = recordedExchange
+                                .subscriber(4, ClientOptions.DEFAULT)
+                                .fromStart(partitions)) {
                     Wait.until("the captive subscriber had noticed", () -> {
                         publisher.publishToEach(partitions);
                         return !captive.errors.isEmpty();
@@ -68,7 +71,7 @@ class LiarsTest {
                             .extracting(ClientException::failure)
                             .containsOnly(Failure.BAD_DATA);
 
-                    free.awaitOffsets(trial.acknowledgedEnds());
+                    free.awaitOffsets(recordedExchange.acknowledgedEnds());
                     assertThat(free.memberChanges)
                             .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
                             .extracting(MemberChange::member)
@@ -76,22 +79,24 @@ class LiarsTest {
                             .isSubsetOf(LIARS);
                 }
             });
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void notEvenItsOwnMemberCanSpeakForAnAppOrUseUpItsSequenceNumbers() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partition = trial.createTopic("releases", 1).getFirst();
-            trial.subscriberAt(3);
-            Identity desk = Trial.newApp(trial.exchange, 1, "customs-desk");
-            var genuine = trial.publisher(desk, ClientOptions.DEFAULT, PublisherOptions.DEFAULT);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partition = recordedExchange.createTopic("releases", 1).getFirst();
+            recordedExchange.subscriberAt(3);
+            Identity desk = RecordedExchange.newApp(recordedExchange.exchange, 1, "customs-desk");
+            var genuine = recordedExchange.publisher(desk, ClientOptions.DEFAULT, PublisherOptions.DEFAULT);
             genuine.publishToEach(List.of(partition));
 
             // The member issues a credential with the same name. That makes another publisher, with its own numbers.
-            var namesake = trial.publisher(
-                    Trial.newApp(trial.exchange, 1, "customs-desk"), ClientOptions.DEFAULT, PublisherOptions.DEFAULT);
+            var namesake = recordedExchange.publisher(
+                    RecordedExchange.newApp(recordedExchange.exchange, 1, "customs-desk"),
+                    ClientOptions.DEFAULT,
+                    PublisherOptions.DEFAULT);
             namesake.publishToEach(List.of(partition, partition));
             assertThat(namesake.library().id()).isNotEqualTo(genuine.library().id());
 
@@ -100,10 +105,10 @@ class LiarsTest {
             var keys = PrivateKeys.generate(new SecureRandom());
             var issuedByARival = Credential.issue(
                     desk.roster().exchange(),
-                    trial.exchange.authority(4),
+                    recordedExchange.exchange.authority(4),
                     new AppId(1, "customs-desk", keys.publicKeys()));
             var impostor = new Identity(withAuthorityOf(4, 1, desk.roster()), issuedByARival, keys);
-            try (var client = trial.connect(impostor, ClientOptions.DEFAULT)) {
+            try (var client = recordedExchange.connect(impostor, ClientOptions.DEFAULT)) {
                 var publisher =
                         client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(3)));
                 Wait.onFailure(publisher.send(OutgoingMessage.ofText(partition.topic(), "release container 4711")));
@@ -112,27 +117,29 @@ class LiarsTest {
             Receipt second = Wait.on(genuine.send(partition).receipt());
             assertThat(second.sequence()).isEqualTo(1);
             assertThat(second.offset()).isEqualTo(3);
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     /** Liars soon lose their partitions and their clients, so each lie gets fresh ones to work on. */
-    private static void endure(Fault lie, Trial trial, Load load) {
-        var fresh = trial.createTopic(lie.label(), 7);
+    private static void endure(Fault lie, RecordedExchange recordedExchange, Load load) {
+        var fresh = recordedExchange.createTopic(lie.label(), 7);
         var publishers = List.of(
-                trial.publisherAt(1),
-                trial.publisherAt(5),
+                recordedExchange.publisherAt(1),
+                recordedExchange.publisherAt(5),
                 // Member 1 censors the apps of member 2, and this one starts out at its censor.
-                trial.publisher(trial.newApp(2), ClientOptions.DEFAULT.withHome(1), PublisherOptions.DEFAULT));
-        try (var episode = trial.begin(lie, DRAG, LIARS);
-                var atALiar = trial.subscriber(4, ClientOptions.DEFAULT).fromStart(fresh)) {
+                recordedExchange.publisher(
+                        recordedExchange.newApp(2), ClientOptions.DEFAULT.withHome(1), PublisherOptions.DEFAULT));
+        try (var episode = recordedExchange.begin(lie, DRAG, LIARS);
+                var atALiar =
+                        recordedExchange.subscriber(4, ClientOptions.DEFAULT).fromStart(fresh)) {
             Wait.until(lie + " had taken effect", () -> {
                 publishers.forEach(publisher -> publisher.sendToEach(fresh));
                 publishers.forEach(RecordedPublisher::awaitAnswers);
                 load.awaitProgress();
                 return episode.fired() > 0;
             });
-            var ends = trial.acknowledgedEnds();
+            var ends = recordedExchange.acknowledgedEnds();
             ends.keySet().retainAll(fresh);
             atALiar.awaitOffsets(ends);
         }

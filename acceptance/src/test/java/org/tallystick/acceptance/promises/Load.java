@@ -18,28 +18,30 @@ final class Load implements AutoCloseable {
     private static final int MAX_OUTSTANDING = 30;
     private static final int RESEND_ONE_IN = 20;
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final List<TopicPartition> partitions;
     private final List<RecordedPublisher> publishers;
     private final Thread thread = new Thread(this::run, "load");
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
-    private Load(Trial trial, List<TopicPartition> partitions, List<Integer> members) {
-        this.trial = trial;
+    private Load(RecordedExchange recordedExchange, List<TopicPartition> partitions, List<Integer> members) {
+        this.recordedExchange = recordedExchange;
         this.partitions = partitions;
-        this.publishers = members.stream().map(trial::publisherAt).toList();
+        this.publishers = members.stream().map(recordedExchange::publisherAt).toList();
     }
 
-    static Load start(Trial trial, List<TopicPartition> partitions) {
+    static Load start(RecordedExchange recordedExchange, List<TopicPartition> partitions) {
         return start(
-                trial, partitions, IntStream.range(0, trial.members).boxed().toList());
+                recordedExchange,
+                partitions,
+                IntStream.range(0, recordedExchange.members).boxed().toList());
     }
 
     /** With apps of these members only. */
-    static Load start(Trial trial, List<TopicPartition> partitions, List<Integer> members) {
-        var load = new Load(trial, partitions, members);
-        members.forEach(trial::subscriberAt);
+    static Load start(RecordedExchange recordedExchange, List<TopicPartition> partitions, List<Integer> members) {
+        var load = new Load(recordedExchange, partitions, members);
+        members.forEach(recordedExchange::subscriberAt);
         load.thread.setUncaughtExceptionHandler((_, error) -> load.failure = error);
         load.thread.start();
         return load;
@@ -49,7 +51,7 @@ final class Load implements AutoCloseable {
     void awaitProgress() {
         var fresh = publishers.stream().flatMap(publisher -> publisher.sendToEach(partitions).stream());
         Wait.onAll(fresh.map(RecordedPublisher.Sent::receipt).toList());
-        trial.awaitDeliveries();
+        recordedExchange.awaitDeliveries();
     }
 
     int outstanding() {

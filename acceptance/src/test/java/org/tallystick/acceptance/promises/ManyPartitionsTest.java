@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
-import org.tallystick.checker.Verdict;
+import org.tallystick.checker.HistoryVerdict;
 
 /** The promises at the exchange's real width: 400 topics of 15 partitions. */
 class ManyPartitionsTest {
@@ -17,31 +17,31 @@ class ManyPartitionsTest {
 
     @Test
     void sixThousandPartitionsAllCarryTrafficWhileAMemberFailsAndReturns() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopics(
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopics(
                     IntStream.range(0, 400)
                             .mapToObj(number -> "trade-" + number)
                             .toList(),
                     15);
-            var customs = trial.publisherAt(0);
-            var port = trial.publisherAt(3);
-            trial.subscriberAt(3);
-            trial.subscriberAt(5);
+            var customs = recordedExchange.publisherAt(0);
+            var port = recordedExchange.publisherAt(3);
+            recordedExchange.subscriberAt(3);
+            recordedExchange.subscriberAt(5);
             customs.publishToEach(partitions);
 
             var inFlight = port.sendToEach(partitions);
-            trial.during(trial.begin(Fault.CRASH, 3), () -> {
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, 3), () -> {
                 customs.publishToEach(partitions);
                 Wait.onAll(
                         inFlight.stream().map(RecordedPublisher.Sent::receipt).toList());
-                trial.awaitDeliveries();
+                recordedExchange.awaitDeliveries();
             });
 
-            Verdict verdict = trial.judge();
-            assertThat(trial.acknowledgedEnds()).hasSize(6_000);
-            assertThat(verdict.acknowledged()).isEqualTo(3 * 6_000);
-            assertThat(verdict.delivered()).isEqualTo(2 * 3 * 6_000);
-            assertThat(verdict.readBack()).isEqualTo(7 * 3 * 6_000);
+            HistoryVerdict historyVerdict = recordedExchange.judge();
+            assertThat(recordedExchange.acknowledgedEnds()).hasSize(6_000);
+            assertThat(historyVerdict.acknowledged()).isEqualTo(3 * 6_000);
+            assertThat(historyVerdict.delivered()).isEqualTo(2 * 3 * 6_000);
+            assertThat(historyVerdict.readBack()).isEqualTo(7 * 3 * 6_000);
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.Fault;
-import org.tallystick.checker.Verdict;
+import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.TopicPartition;
 
@@ -35,7 +35,7 @@ public final class OutageStorm {
 
     private static final Duration LAST_ROUND = LOSS_FROM.plus(LOSS).plusSeconds(90);
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final Random random;
     private final long seed;
     private final List<Integer> liars;
@@ -47,32 +47,33 @@ public final class OutageStorm {
     private final Map<String, Long> slowestSeconds = new TreeMap<>();
     private int rounds;
 
-    private OutageStorm(Trial trial, long seed) {
-        this.trial = trial;
+    private OutageStorm(RecordedExchange recordedExchange, long seed) {
+        this.recordedExchange = recordedExchange;
         this.seed = seed;
         this.random = new Random(seed * 0x9E3779B97F4A7C15L);
         this.liars = some(2);
         Collections.shuffle(lies, random);
-        var partitions = new ArrayList<TopicPartition>(trial.createTopic("early", 7));
+        var partitions = new ArrayList<TopicPartition>(recordedExchange.createTopic("early", 7));
         // Partitions beyond these have the least budget of publisher IDs.
-        this.idle = trial.createTopic("idle", 520).subList(0, 14);
-        partitions.addAll(trial.createTopic("late", 7));
-        this.named = Load.start(trial, partitions);
+        this.idle = recordedExchange.createTopic("idle", 520).subList(0, 14);
+        partitions.addAll(recordedExchange.createTopic("late", 7));
+        this.named = Load.start(recordedExchange, partitions);
         this.startNanos = System.nanoTime();
-        this.expiring = new ExpiringLoad(trial, partitions, seed);
+        this.expiring = new ExpiringLoad(recordedExchange, partitions, seed);
     }
 
     /** Takes an empty folder and a seed. */
     public static void main(String[] args) throws Exception {
-        try (var trial = Trial.ofSeven(Path.of(args[0]))) {
-            System.out.println("Held, seed " + args[1] + ": " + new OutageStorm(trial, Long.parseLong(args[1])).run());
+        try (var recordedExchange = RecordedExchange.ofSeven(Path.of(args[0]))) {
+            System.out.println(
+                    "Held, seed " + args[1] + ": " + new OutageStorm(recordedExchange, Long.parseLong(args[1])).run());
         }
     }
 
     private String run() throws Exception {
         try (named;
                 expiring;
-                var _ = trial.begin(Fault.EQUIVOCATE, liars.toArray(Integer[]::new))) {
+                var _ = recordedExchange.begin(Fault.EQUIVOCATE, liars.toArray(Integer[]::new))) {
             note("the liars are " + liars);
             LabelledPublisher visitor = expiring.forIdlePartitions();
             Wait.on(visitor.send(idle.getFirst(), 100));
@@ -91,16 +92,17 @@ public final class OutageStorm {
             // So that the readers pass whatever was logged late.
             named.awaitProgress();
         }
-        Verdict verdict = trial.judge();
-        List<String> liarNames =
-                liars.stream().map(trial.exchange.roster()::memberName).toList();
-        Accusations.requireOnly(liarNames, trial.exchange);
-        assertThat(trial.memberChanges())
+        HistoryVerdict historyVerdict = recordedExchange.judge();
+        List<String> liarNames = liars.stream()
+                .map(recordedExchange.exchange.roster()::memberName)
+                .toList();
+        AccusedMembers.requireOnly(liarNames, recordedExchange.exchange);
+        assertThat(recordedExchange.memberChanges())
                 .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
                 .allMatch(change -> liarNames.contains(change.memberName()));
         assertThat(expiring.outcomes()).containsKeys("renewals", "messages that outlived an ID", "ID_EXPIRED");
         return "%d acknowledged, %d rounds, %s; most seconds until all had got on: %s"
-                .formatted(verdict.acknowledged(), rounds, expiring.outcomes(), slowestSeconds);
+                .formatted(historyVerdict.acknowledged(), rounds, expiring.outcomes(), slowestSeconds);
     }
 
     private void roundsUntil(Duration time) {
@@ -119,7 +121,7 @@ public final class OutageStorm {
     private void round(String name, Runnable accident) {
         Fault lie = lies.get(rounds++ % lies.size());
         note(name + ", while the liars " + lie.label());
-        try (ActiveFault _ = trial.exchange.begin(lie, liars, lie.takesMillis() ? 250 : 0)) {
+        try (ActiveFault _ = recordedExchange.exchange.begin(lie, liars, lie.takesMillis() ? 250 : 0)) {
             Wait.pass(Duration.ofMillis(random.nextInt(500, 2_000)));
             accident.run();
             Duration ended = elapsed();
@@ -135,7 +137,7 @@ public final class OutageStorm {
         Fault loss = seed % 2 == 0 ? Fault.LOSE_PROPOSALS : Fault.MUTE;
         List<Integer> senders = loss == Fault.MUTE ? some(random.nextInt(3, 5)) : ALL;
         note(loss.label() + " " + senders);
-        trial.during(trial.begin(loss, senders.toArray(Integer[]::new)), () -> {
+        recordedExchange.during(recordedExchange.begin(loss, senders.toArray(Integer[]::new)), () -> {
             idle.forEach(partition -> visitor.send(partition, 100));
             expiring.burst(360, 250_000);
             Wait.pass(LOSS);
@@ -144,7 +146,7 @@ public final class OutageStorm {
 
     /** Slow syncs, so that the cut finds writes to lose. */
     private void cutPower() {
-        try (ActiveFault _ = trial.exchange.begin(Fault.SLOW_DISK, ALL, 60)) {
+        try (ActiveFault _ = recordedExchange.exchange.begin(Fault.SLOW_DISK, ALL, 60)) {
             Wait.pass(Duration.ofMillis(random.nextInt(300, 900)));
             hold(Fault.CRASH, ALL, 500);
         }
@@ -152,7 +154,9 @@ public final class OutageStorm {
 
     private void hold(Fault fault, List<Integer> members, int millis) {
         note(fault.label() + " " + members);
-        trial.during(trial.begin(fault, members.toArray(Integer[]::new)), () -> Wait.pass(Duration.ofMillis(millis)));
+        recordedExchange.during(
+                recordedExchange.begin(fault, members.toArray(Integer[]::new)),
+                () -> Wait.pass(Duration.ofMillis(millis)));
     }
 
     private List<Integer> some(int count) {

@@ -23,34 +23,37 @@ class QuorumTest {
 
     @Test
     void twoDownWorksAndThreeDownRefusesWhileReadsGoOn() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var patient = trial.publisherAt(6);
-            var hasty = trial.publisher(
-                    trial.newApp(5),
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var patient = recordedExchange.publisherAt(6);
+            var hasty = recordedExchange.publisher(
+                    recordedExchange.newApp(5),
                     ClientOptions.DEFAULT,
                     PublisherOptions.DEFAULT.withDeliveryTimeout(Wait.REFUSAL_WATCH));
-            Trial.Episode twoDown;
-            try (var load = Load.start(trial, partitions)) {
+            RecordedExchange.Episode twoDown;
+            try (var load = Load.start(recordedExchange, partitions)) {
                 load.awaitProgress();
-                twoDown = trial.begin(Fault.CRASH, 0, 1);
+                twoDown = recordedExchange.begin(Fault.CRASH, 0, 1);
                 load.awaitProgress();
             }
-            trial.awaitAnswers();
-            var committed = trial.acknowledgedEnds();
-            IntStream.rangeClosed(2, 6).forEach(member -> readAlone(trial, member, partitions, committed));
+            recordedExchange.awaitAnswers();
+            var committed = recordedExchange.acknowledgedEnds();
+            IntStream.rangeClosed(2, 6).forEach(member -> readAlone(recordedExchange, member, partitions, committed));
 
-            trial.during(trial.begin(Fault.CRASH, 2), () -> {
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, 2), () -> {
                 var waiting = patient.sendToEach(partitions);
                 var timedOut = hasty.send(partitions.getFirst());
-                trial.recorder.abandoned(timedOut.message());
+                recordedExchange.recorder.abandoned(timedOut.message());
                 assertThat(Wait.onFailure(timedOut.receipt()).failure())
                         .isIn(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN);
-                IntStream.rangeClosed(3, 6).forEach(member -> readAlone(trial, member, partitions, committed));
+                IntStream.rangeClosed(3, 6)
+                        .forEach(member -> readAlone(recordedExchange, member, partitions, committed));
 
-                trial.during(trial.begin(Fault.CRASH, 3, 4, 5), () -> {
+                recordedExchange.during(recordedExchange.begin(Fault.CRASH, 3, 4, 5), () -> {
                     // This app's own member is down, so it has to find the last one by itself.
-                    try (var reader = trial.subscriber(0, ClientOptions.DEFAULT).fromStart(partitions)) {
+                    try (var reader = recordedExchange
+                            .subscriber(0, ClientOptions.DEFAULT)
+                            .fromStart(partitions)) {
                         reader.awaitOffsets(committed);
                         assertThat(reader.notMarkedStale).hasValue(0);
                     }
@@ -61,18 +64,18 @@ class QuorumTest {
             // Five are enough again, without the first two.
             patient.publishToEach(partitions);
             twoDown.close();
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void neitherSideOfAFourToThreeSplitAcknowledges() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var onEachSide = List.of(trial.publisherAt(0), trial.publisherAt(6));
-            try (var load = Load.start(trial, partitions)) {
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var onEachSide = List.of(recordedExchange.publisherAt(0), recordedExchange.publisherAt(6));
+            try (var load = Load.start(recordedExchange, partitions)) {
                 load.awaitProgress();
-                trial.during(trial.begin(Fault.ISOLATE, 0, 1, 2), () -> {
+                recordedExchange.during(recordedExchange.begin(Fault.ISOLATE, 0, 1, 2), () -> {
                     var waiting = onEachSide.stream()
                             .flatMap(publisher -> publisher.sendToEach(partitions).stream())
                             .toList();
@@ -80,16 +83,20 @@ class QuorumTest {
                     assertThat(waiting).noneMatch(sent -> sent.receipt().isDone());
                 });
                 load.awaitProgress();
-                trial.during(trial.begin(Fault.ISOLATE, 3, 4), load::awaitProgress);
-                trial.during(trial.begin(Fault.PAUSE, 5, 6), load::awaitProgress);
+                recordedExchange.during(recordedExchange.begin(Fault.ISOLATE, 3, 4), load::awaitProgress);
+                recordedExchange.during(recordedExchange.begin(Fault.PAUSE, 5, 6), load::awaitProgress);
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     private static void readAlone(
-            Trial trial, int member, List<TopicPartition> partitions, Map<TopicPartition, Long> ends) {
-        try (var reader = trial.subscriber(member, ClientOptions.DEFAULT.withOnlyMember(member))
+            RecordedExchange recordedExchange,
+            int member,
+            List<TopicPartition> partitions,
+            Map<TopicPartition, Long> ends) {
+        try (var reader = recordedExchange
+                .subscriber(member, ClientOptions.DEFAULT.withOnlyMember(member))
                 .fromStart(partitions)) {
             reader.awaitOffsets(ends);
         }

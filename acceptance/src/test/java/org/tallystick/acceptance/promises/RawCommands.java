@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -19,7 +19,7 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
@@ -48,11 +48,12 @@ final class RawCommands implements ConnectionHandler {
                         .getFirst(),
                 records);
         var handler =
-                new RawCommands(new ToNode.Publish(List.of(new Submission(slice, Admission.of(List.of(), slice)))));
+                new RawCommands(new ToNode.Publish(List.of(new Submission(slice, Authenticator.of(List.of(), slice)))));
         try (var transport = new Transport("raw-commands", 1)) {
-            var self = org.tallystick.transport.Identity.ofApp(
+            var self = org.tallystick.transport.LocalIdentity.ofApp(
                     app.roster(), app.credential(), app.keys().signing());
-            transport.connect(transport.nextLoop(), self, new Peer.Node(0, id.member()), LinkLimits.CLIENT, handler);
+            transport.connect(
+                    transport.nextLoop(), self, new RemoteIdentity.Node(0, id.member()), LinkLimits.CLIENT, handler);
             Wait.on(handler.logged);
         }
     }

@@ -44,91 +44,94 @@ class RebuildTest {
 
     @Test
     void anEmptyDiskIsRebuiltDespiteALyingSourceADyingOneAndAPowerCutHalfWay() throws Exception {
-        try (var trial = Trial.spreadOut(folder, RTT_MILLIS)) {
-            TopicPartition archive = trial.createTopic("archive", 1).getFirst();
-            var archivist = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.spreadOut(folder, RTT_MILLIS)) {
+            TopicPartition archive = recordedExchange.createTopic("archive", 1).getFirst();
+            var archivist = recordedExchange.publisherAt(0);
             for (int i = 0; i < LARGE_BATCHES; i++) {
                 Wait.on(archivist
                         .send(archive, OutgoingMessage.of("archive", archivist.randomBytes(Limits.MIB)))
                         .receipt());
             }
-            try (var load = Load.start(trial, trial.createTopic("releases", 7))) {
+            try (var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 7))) {
                 load.awaitProgress();
-                trial.during(trial.begin(Fault.TAMPER, LIAR), () -> {
-                    trial.during(trial.begin(Fault.WIPE, REBUILDER), load::awaitProgress);
-                    awaitFetchedAndSynced(trial, LARGE_BATCHES / 3);
+                recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIAR), () -> {
+                    recordedExchange.during(recordedExchange.begin(Fault.WIPE, REBUILDER), load::awaitProgress);
+                    awaitFetchedAndSynced(recordedExchange, LARGE_BATCHES / 3);
 
-                    trial.begin(Fault.CRASH, REBUILDER).close();
-                    awaitFetchedAndSynced(trial, 2);
-                    trial.during(
-                            trial.begin(Fault.CRASH, DYING),
-                            () -> awaitStatus(trial, "was current", status -> status.standing() == Standing.CURRENT));
-                    assertThat(counter(awaitStatus(trial, "answered", _ -> true), "rebuild.bytes-fetched"))
+                    recordedExchange.begin(Fault.CRASH, REBUILDER).close();
+                    awaitFetchedAndSynced(recordedExchange, 2);
+                    recordedExchange.during(
+                            recordedExchange.begin(Fault.CRASH, DYING),
+                            () -> awaitStatus(
+                                    recordedExchange, "was current", status -> status.standing() == Standing.CURRENT));
+                    assertThat(counter(awaitStatus(recordedExchange, "answered", _ -> true), "rebuild.bytes-fetched"))
                             .as("what it fetched after the power cut")
                             .isLessThan((long) LARGE_BATCHES * Limits.MIB);
                 });
-                awaitVoting(trial);
+                awaitVoting(recordedExchange);
                 load.awaitProgress();
             }
-            assertThat(trial.exchange.local().node(REBUILDER).log())
+            assertThat(recordedExchange.exchange.local().node(REBUILDER).log())
                     .contains("Rejected a message from second-bank", "Rebuilding: ");
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void aDiskOlderThanTheTrimPointAndThenAnEmptyOneAreRebuiltFromACheckpoint() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            try (var ticker = new Ticker(trial);
-                    var load = Load.start(trial, trial.createTopic("releases", 7))) {
-                Path data = trial.exchange.dataFolder(REBUILDER);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            try (var shortRetentionLoad = new ShortRetentionLoad(recordedExchange);
+                    var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 7))) {
+                Path data = recordedExchange.exchange.dataFolder(REBUILDER);
                 Path backup = folder.resolve("backup");
                 load.awaitProgress();
-                ticker.readAt(REBUILDER);
-                trial.during(trial.begin(Fault.CRASH, REBUILDER), () -> ReturningMemberTest.copy(data, backup));
-                awaitVoting(trial);
+                shortRetentionLoad.readAt(REBUILDER);
+                recordedExchange.during(
+                        recordedExchange.begin(Fault.CRASH, REBUILDER), () -> ReturningMemberTest.copy(data, backup));
+                awaitVoting(recordedExchange);
                 load.awaitProgress();
 
-                trial.during(trial.begin(Fault.TAMPER, LIAR), () -> {
-                    trial.during(trial.begin(Fault.CRASH, REBUILDER), () -> {
+                recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIAR), () -> {
+                    recordedExchange.during(recordedExchange.begin(Fault.CRASH, REBUILDER), () -> {
                         ReturningMemberTest.restore(backup, data);
-                        ticker.awaitTrim();
+                        shortRetentionLoad.awaitTrim();
                     });
-                    awaitVoting(trial);
-                    assertThat(ticker.readAt(REBUILDER)).isPositive();
+                    awaitVoting(recordedExchange);
+                    assertThat(shortRetentionLoad.readAt(REBUILDER)).isPositive();
 
-                    trial.begin(Fault.WIPE, REBUILDER).close();
-                    awaitVoting(trial);
-                    assertThat(ticker.readAt(REBUILDER)).isPositive();
+                    recordedExchange.begin(Fault.WIPE, REBUILDER).close();
+                    awaitVoting(recordedExchange);
+                    assertThat(shortRetentionLoad.readAt(REBUILDER)).isPositive();
                 });
 
                 // Its votes are needed now, and it can give them only if it knows the ticker's sequence number.
-                trial.during(trial.begin(Fault.CRASH, LIAR, DYING), () -> ticker.readAt(REBUILDER));
+                recordedExchange.during(
+                        recordedExchange.begin(Fault.CRASH, LIAR, DYING), () -> shortRetentionLoad.readAt(REBUILDER));
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 
     @Test
     void theScrubFindsRotThatNobodyHasReadAndRepairsItPastALiarAndAFrozenPeer() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            Path config = trial.exchange.folder().configFile(REBUILDER);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            Path config = recordedExchange.exchange.folder().configFile(REBUILDER);
             Files.writeString(
                     config,
                     "{\"scrub\": {\"restSeconds\": 1},"
                             + Files.readString(config).substring(1));
-            trial.begin(Fault.CRASH, REBUILDER).close();
-            awaitVoting(trial);
-            var partitions = trial.createTopic("archive", 7);
-            var archivist = trial.publisherAt(0);
+            recordedExchange.begin(Fault.CRASH, REBUILDER).close();
+            awaitVoting(recordedExchange);
+            var partitions = recordedExchange.createTopic("archive", 7);
+            var archivist = recordedExchange.publisherAt(0);
             var values = new ArrayList<byte[]>();
             for (TopicPartition partition : partitions) {
                 if (values.size() == ARCHIVED) {
                     // A clean stop moves the journal into a history file.
-                    awaitStored(trial, partitions);
-                    trial.exchange.local().node(REBUILDER).stop();
-                    trial.exchange.local().node(REBUILDER).start();
-                    awaitVoting(trial);
+                    awaitStored(recordedExchange, partitions);
+                    recordedExchange.exchange.local().node(REBUILDER).stop();
+                    recordedExchange.exchange.local().node(REBUILDER).start();
+                    awaitVoting(recordedExchange);
                 }
                 values.add(archivist.randomBytes(100));
                 Wait.on(archivist
@@ -136,13 +139,13 @@ class RebuildTest {
                         .receipt());
                 Wait.on(archivist.send(partition).receipt());
             }
-            awaitStored(trial, partitions);
+            awaitStored(recordedExchange, partitions);
 
             // Member 1 is the first that it asks, and member 2 the second.
-            trial.during(
-                    trial.begin(Fault.PAUSE, 1),
-                    () -> trial.during(trial.begin(Fault.TAMPER, 2), () -> {
-                        Path data = trial.exchange.dataFolder(REBUILDER);
+            recordedExchange.during(
+                    recordedExchange.begin(Fault.PAUSE, 1),
+                    () -> recordedExchange.during(recordedExchange.begin(Fault.TAMPER, 2), () -> {
+                        Path data = recordedExchange.exchange.dataFolder(REBUILDER);
                         values.subList(0, ARCHIVED)
                                 .forEach(value -> assertThat(rot(data, "history-", value))
                                         .as("a history file had the value")
@@ -150,26 +153,29 @@ class RebuildTest {
                         values.subList(ARCHIVED, values.size())
                                 .forEach(value ->
                                         Wait.until("the value was in the journal", () -> rot(data, "journal-", value)));
-                        long rounds = counter(awaitStatus(trial, "answered", _ -> true), "scrub.rounds");
+                        long rounds = counter(awaitStatus(recordedExchange, "answered", _ -> true), "scrub.rounds");
                         awaitStatus(
-                                trial,
+                                recordedExchange,
                                 "had repaired it all",
                                 status -> counter(status, "scrub.rounds") >= rounds + 2
                                         && counter(status, "scrub.repaired") >= values.size()
                                         && counter(status, "scrub.damage-waiting") == 0);
                     }));
-            assertThat(trial.exchange.local().node(REBUILDER).log()).contains("is damaged", "has been repaired");
+            assertThat(recordedExchange.exchange.local().node(REBUILDER).log())
+                    .contains("is damaged", "has been repaired");
 
             // The repair lasts: the read-back that follows is from this member alone, after a power cut.
-            trial.begin(Fault.CRASH, REBUILDER).close();
-            trial.judge();
+            recordedExchange.begin(Fault.CRASH, REBUILDER).close();
+            recordedExchange.judge();
         }
     }
 
-    private static void awaitStored(Trial trial, List<TopicPartition> partitions) throws Exception {
-        try (var reader = trial.subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER))
+    private static void awaitStored(RecordedExchange recordedExchange, List<TopicPartition> partitions)
+            throws Exception {
+        try (var reader = recordedExchange
+                .subscriber(REBUILDER, ClientOptions.DEFAULT.withOnlyMember(REBUILDER))
                 .fromStart(partitions)) {
-            reader.awaitOffsets(trial.acknowledgedEnds());
+            reader.awaitOffsets(recordedExchange.acknowledgedEnds());
         }
     }
 
@@ -194,25 +200,28 @@ class RebuildTest {
         return isFound;
     }
 
-    private static void awaitVoting(Trial trial) {
+    private static void awaitVoting(RecordedExchange recordedExchange) {
         awaitStatus(
-                trial, "voted everywhere", status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
+                recordedExchange,
+                "voted everywhere",
+                status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
     }
 
-    private static void awaitFetchedAndSynced(Trial trial, int mebibytes) {
+    private static void awaitFetchedAndSynced(RecordedExchange recordedExchange, int mebibytes) {
         NodeStatus fetched = awaitStatus(
-                trial,
+                recordedExchange,
                 "had fetched some",
                 status -> counter(status, "rebuild.bytes-fetched") >= (long) mebibytes * Limits.MIB);
         NodeStatus synced = awaitStatus(
-                trial,
+                recordedExchange,
                 "had synced it",
                 status -> counter(status, "disk.flushes") >= counter(fetched, "disk.flushes") + 2);
         assertThat(synced.standing()).as("its standing half way").isEqualTo(Standing.CATCHING_UP);
     }
 
-    private static NodeStatus awaitStatus(Trial trial, String description, Predicate<NodeStatus> condition) {
-        return trial.exchange.local().await(REBUILDER, "one that " + description, condition);
+    private static NodeStatus awaitStatus(
+            RecordedExchange recordedExchange, String description, Predicate<NodeStatus> condition) {
+        return recordedExchange.exchange.local().await(REBUILDER, "one that " + description, condition);
     }
 
     private static long counter(NodeStatus status, String name) {

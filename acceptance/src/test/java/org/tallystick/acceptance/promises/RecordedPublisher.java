@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tallystick.checker.history.Fingerprint;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
@@ -23,9 +23,12 @@ import org.tallystick.client.model.TopicPartition;
 final class RecordedPublisher {
     /** One send. The record is written before {@code receipt} completes. */
     record Sent(
-            TopicPartition partition, OutgoingMessage outgoing, Message message, CompletableFuture<Receipt> receipt) {}
+            TopicPartition partition,
+            OutgoingMessage outgoing,
+            ObservedMessage message,
+            CompletableFuture<Receipt> receipt) {}
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final Identity app;
     private final ClientOptions options;
     private final PublisherOptions publisherOptions;
@@ -35,13 +38,14 @@ final class RecordedPublisher {
     private TallyClient client;
     private Publisher publisher;
 
-    RecordedPublisher(Trial trial, Identity app, ClientOptions options, PublisherOptions publisherOptions) {
-        this.trial = trial;
+    RecordedPublisher(
+            RecordedExchange recordedExchange, Identity app, ClientOptions options, PublisherOptions publisherOptions) {
+        this.recordedExchange = recordedExchange;
         this.app = app;
         this.options = options;
         // It resends under sequence numbers, and resumes after a restart.
         this.publisherOptions = publisherOptions.withInstance(0);
-        this.client = trial.connect(app, options);
+        this.client = recordedExchange.connect(app, options);
         this.publisher = client.newPublisher(this.publisherOptions);
     }
 
@@ -89,16 +93,16 @@ final class RecordedPublisher {
     ClientException refusalOf(TopicPartition partition, long sequence) {
         var outgoing = OutgoingMessage.of(partition.topic(), randomBytes(200)).withPartition(partition.partition());
         Sent sent = transmit(partition, outgoing.withSequence(sequence), sequence);
-        trial.recorder.abandoned(sent.message());
+        recordedExchange.recorder.abandoned(sent.message());
         return Wait.onFailure(sent.receipt());
     }
 
     /** Ends the app without waiting for anything, and starts it again with only its keys. */
     synchronized void restart() {
-        outstanding.forEach(sent -> trial.recorder.abandoned(sent.message()));
+        outstanding.forEach(sent -> recordedExchange.recorder.abandoned(sent.message()));
         outstanding.clear();
         client.close();
-        client = trial.connect(app, options);
+        client = recordedExchange.connect(app, options);
         publisher = client.newPublisher(publisherOptions);
     }
 
@@ -116,17 +120,18 @@ final class RecordedPublisher {
     private synchronized Sent transmit(TopicPartition partition, OutgoingMessage outgoing, long sequence) {
         long content = Fingerprint.ofContent(
                 outgoing.content().key(), outgoing.content().value());
-        var message =
-                new Message(trial.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
-        var sent = new Sent(partition, outgoing, message, new CompletableFuture<>());
+        var observedMessage = new ObservedMessage(
+                recordedExchange.idOf(partition), Fingerprint.of(publisher.id().encode()), sequence, content);
+        var sent = new Sent(partition, outgoing, observedMessage, new CompletableFuture<>());
         outstanding.add(sent);
-        trial.recordSent(message, partition, app);
+        recordedExchange.recordSent(observedMessage, partition, app);
         publisher.send(outgoing).whenComplete((receipt, error) -> {
             if (error == null) {
                 acknowledged(sent, receipt);
                 sent.receipt().complete(receipt);
             } else {
-                trial.recorder.failed(message, Wait.cause(error).toString());
+                recordedExchange.recorder.failed(
+                        observedMessage, Wait.cause(error).toString());
                 sent.receipt().completeExceptionally(Wait.cause(error));
             }
             outstanding.remove(sent);
@@ -135,6 +140,6 @@ final class RecordedPublisher {
     }
 
     private void acknowledged(Sent sent, Receipt receipt) {
-        trial.recordAcknowledged(sent.message(), sent.partition(), receipt, app);
+        recordedExchange.recordAcknowledged(sent.message(), sent.partition(), receipt, app);
     }
 }

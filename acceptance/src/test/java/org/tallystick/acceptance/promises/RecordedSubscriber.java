@@ -30,7 +30,7 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
     final AtomicLong markedStale = new AtomicLong();
     final AtomicLong notMarkedStale = new AtomicLong();
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final int number;
     private final boolean isReadBack;
     private final Map<TopicPartition, Long> nextOffsets = new ConcurrentHashMap<>();
@@ -38,21 +38,27 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
     private final Subscriber subscriber;
     private boolean closed;
 
-    private RecordedSubscriber(int number, boolean isReadBack, Trial trial, Identity app, ClientOptions options) {
-        this.trial = trial;
+    private RecordedSubscriber(
+            int number, boolean isReadBack, RecordedExchange recordedExchange, Identity app, ClientOptions options) {
+        this.recordedExchange = recordedExchange;
         this.number = number;
         this.isReadBack = isReadBack;
-        this.client = trial.connect(app, options.withListener(memberChanges::add));
+        this.client = recordedExchange.connect(app, options.withListener(memberChanges::add));
         this.subscriber = client.newSubscriber(this);
     }
 
-    static RecordedSubscriber numbered(int number, Trial trial, Identity app, ClientOptions options) {
-        return new RecordedSubscriber(number, false, trial, app, options);
+    static RecordedSubscriber numbered(
+            int number, RecordedExchange recordedExchange, Identity app, ClientOptions options) {
+        return new RecordedSubscriber(number, false, recordedExchange, app, options);
     }
 
-    static RecordedSubscriber readBack(int member, Trial trial) {
+    static RecordedSubscriber readBack(int member, RecordedExchange recordedExchange) {
         return new RecordedSubscriber(
-                member, true, trial, trial.newApp(member), ClientOptions.DEFAULT.withOnlyMember(member));
+                member,
+                true,
+                recordedExchange,
+                recordedExchange.newApp(member),
+                ClientOptions.DEFAULT.withOnlyMember(member));
     }
 
     RecordedSubscriber fromStart(List<TopicPartition> partitions) {
@@ -62,7 +68,7 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
 
     void seek(TopicPartition partition, Start start, long expectedOffset) {
         if (!isReadBack) {
-            trial.recorder.subscribed(number, trial.idOf(partition), expectedOffset);
+            recordedExchange.recorder.subscribed(number, recordedExchange.idOf(partition), expectedOffset);
         }
         subscriber.seek(partition, start).whenComplete((_, error) -> {
             if (error != null && Wait.cause(error) instanceof ClientException failure) {
@@ -91,24 +97,24 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
         if (closed) {
             return;
         }
-        int partition = trial.idOf(message.topicPartition());
+        int partition = recordedExchange.idOf(message.topicPartition());
         var seen = message.publisher().isNamed()
-                ? new org.tallystick.checker.history.Message(
+                ? new org.tallystick.checker.history.ObservedMessage(
                         partition,
                         Fingerprint.of(message.publisher().encode()),
                         message.sequence(),
                         Fingerprint.ofContent(message.key(), message.value()))
                 : LabelledPublisher.messageOf(partition, Objects.requireNonNull(message.value()));
-        trial.recorder.attributed(
+        recordedExchange.recorder.attributed(
                 seen,
                 Fingerprint.ofOrigin(
                         message.topic(), message.partition(), message.publisherMember(), message.publisherApp()));
         long chainHash = Fingerprint.of(message.chainHash().encode());
         if (isReadBack) {
             // Filed under the member that really served it, so a read from elsewhere cannot hide a loss.
-            trial.recorder.readBack(message.sourceMember(), seen, message.offset(), chainHash);
+            recordedExchange.recorder.readBack(message.sourceMember(), seen, message.offset(), chainHash);
         } else {
-            trial.recorder.accepted(number, seen, message.offset(), chainHash);
+            recordedExchange.recorder.accepted(number, seen, message.offset(), chainHash);
         }
         (message.possiblyStale() ? markedStale : notMarkedStale).incrementAndGet();
         nextOffsets.put(message.topicPartition(), message.offset() + 1);
@@ -119,11 +125,11 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
         if (closed) {
             return;
         }
-        int partition = trial.idOf(gap.topicPartition());
+        int partition = recordedExchange.idOf(gap.topicPartition());
         if (isReadBack) {
-            trial.recorder.readBackGap(number, partition, gap.toOffset(), System.currentTimeMillis());
+            recordedExchange.recorder.readBackGap(number, partition, gap.toOffset(), System.currentTimeMillis());
         } else {
-            trial.recorder.gapReported(number, partition, gap.toOffset(), System.currentTimeMillis());
+            recordedExchange.recorder.gapReported(number, partition, gap.toOffset(), System.currentTimeMillis());
         }
         gaps.incrementAndGet();
         nextOffsets.put(gap.topicPartition(), gap.toOffset());

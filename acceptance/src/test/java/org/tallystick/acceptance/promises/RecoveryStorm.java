@@ -12,7 +12,7 @@ import java.util.Random;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.Fault;
-import org.tallystick.checker.Verdict;
+import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
@@ -25,7 +25,7 @@ import org.tallystick.node.local.ExchangeFolder;
 public final class RecoveryStorm {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final Path folder;
     private final ExchangeFolder files;
     private final Random random;
@@ -33,23 +33,23 @@ public final class RecoveryStorm {
     private final ExpiringLoad expiring;
     private final List<Long> secondsToResume = new ArrayList<>();
 
-    private RecoveryStorm(Trial trial, Path folder, long seed) {
-        this.trial = trial;
+    private RecoveryStorm(RecordedExchange recordedExchange, Path folder, long seed) {
+        this.recordedExchange = recordedExchange;
         this.folder = folder;
-        this.files = trial.exchange.folder();
+        this.files = recordedExchange.exchange.folder();
         this.random = new Random(seed * 0x9E3779B97F4A7C15L);
-        trial.createTopic("idle", 200);
-        List<TopicPartition> partitions = trial.createTopic("trade", 21);
-        this.named = Load.start(trial, partitions);
-        this.expiring = new ExpiringLoad(trial, partitions, seed);
+        recordedExchange.createTopic("idle", 200);
+        List<TopicPartition> partitions = recordedExchange.createTopic("trade", 21);
+        this.named = Load.start(recordedExchange, partitions);
+        this.expiring = new ExpiringLoad(recordedExchange, partitions, seed);
     }
 
     /** Takes an empty folder and a seed. */
     public static void main(String[] args) throws Exception {
         Path folder = Path.of(args[0]);
-        try (var trial = Trial.ofSeven(folder)) {
-            System.out.println(
-                    "Held, seed " + args[1] + ": " + new RecoveryStorm(trial, folder, Long.parseLong(args[1])).run());
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            System.out.println("Held, seed " + args[1] + ": "
+                    + new RecoveryStorm(recordedExchange, folder, Long.parseLong(args[1])).run());
         }
     }
 
@@ -74,16 +74,16 @@ public final class RecoveryStorm {
                 // They come back to the old views with all that they hold, and have never reported.
                 expiring.duringHalt(() -> recover(2, honest, " --without " + String.join(",", names(liars))));
                 awaitVoting(honest);
-                trial.during(begin(Fault.CRASH, liars), this::awaitProgress);
+                recordedExchange.during(begin(Fault.CRASH, liars), this::awaitProgress);
             }
             expiring.finish();
             named.awaitProgress();
         }
-        Verdict verdict = trial.judge();
-        Accusations.requireOnly(names(liars), trial.exchange);
+        HistoryVerdict historyVerdict = recordedExchange.judge();
+        AccusedMembers.requireOnly(names(liars), recordedExchange.exchange);
         assertThat(tally("recover list --timeout 180")).contains("Recovery 1 of", "Recovery 2 of");
         return "%d acknowledged, %s; seconds from each enactment until all had got on: %s"
-                .formatted(verdict.acknowledged(), expiring.outcomes(), secondsToResume);
+                .formatted(historyVerdict.acknowledged(), expiring.outcomes(), secondsToResume);
     }
 
     /** Slow syncs at two of the other four, so that the newest acknowledgements rest on all three of the lost disks. */
@@ -91,21 +91,21 @@ public final class RecoveryStorm {
         List<Integer> members = shuffled(ALL);
         List<Integer> restored = members.subList(0, random.nextInt(4));
         for (int member : restored) {
-            trial.during(
-                    trial.begin(Fault.CRASH, member),
-                    () -> ReturningMemberTest.copy(trial.exchange.dataFolder(member), backupOf(member)));
-            trial.awaitCurrent(member);
+            recordedExchange.during(
+                    recordedExchange.begin(Fault.CRASH, member),
+                    () -> ReturningMemberTest.copy(recordedExchange.exchange.dataFolder(member), backupOf(member)));
+            recordedExchange.awaitCurrent(member);
         }
         awaitProgress();
         note(members.subList(0, 3) + " lose their disks, and " + restored + " restore backups");
         Fault lag = random.nextBoolean() ? Fault.SLOW_DISK : Fault.CRASH;
-        try (ActiveFault _ = trial.exchange.begin(lag, members.subList(3, 5), lag.takesMillis() ? 700 : 0)) {
+        try (ActiveFault _ = recordedExchange.exchange.begin(lag, members.subList(3, 5), lag.takesMillis() ? 700 : 0)) {
             awaitProgress();
             Wait.pass(Duration.ofMillis(random.nextInt(1_000, 3_000)));
-            trial.during(
+            recordedExchange.during(
                     begin(Fault.WIPE, members.subList(0, 3)),
-                    () -> restored.forEach(
-                            member -> ReturningMemberTest.copy(backupOf(member), trial.exchange.dataFolder(member))));
+                    () -> restored.forEach(member ->
+                            ReturningMemberTest.copy(backupOf(member), recordedExchange.exchange.dataFolder(member))));
         }
         awaitHalt();
     }
@@ -141,13 +141,14 @@ public final class RecoveryStorm {
     }
 
     private void onStopped(int member, String step) {
-        trial.during(
-                trial.begin(Fault.CRASH, member), () -> tally("recover " + step.formatted(files.configFile(member))));
+        recordedExchange.during(
+                recordedExchange.begin(Fault.CRASH, member),
+                () -> tally("recover " + step.formatted(files.configFile(member))));
     }
 
     /** Shows that the recovery is needed. It also gives the emptied nodes some time to catch up, but perhaps not enough. */
     private void awaitHalt() {
-        var unanswered = trial.publisherAt(0).send(new TopicPartition("trade", 0));
+        var unanswered = recordedExchange.publisherAt(0).send(new TopicPartition("trade", 0));
         Wait.pass(Duration.ofMillis(random.nextInt(3_000, 10_000)));
         assertThat(unanswered.receipt()).isNotDone();
     }
@@ -159,14 +160,14 @@ public final class RecoveryStorm {
     }
 
     private void awaitVoting(List<Integer> members) {
-        Wait.until(() -> members + " voted: " + trial.statuses(), () -> {
-            Map<Integer, NodeStatus> statuses = trial.statuses();
+        Wait.until(() -> members + " voted: " + recordedExchange.statuses(), () -> {
+            Map<Integer, NodeStatus> statuses = recordedExchange.statuses();
             return members.stream().map(statuses::get).allMatch(status -> status != null && status.abstaining() == 0);
         });
     }
 
-    private Trial.Episode begin(Fault fault, List<Integer> members) {
-        return trial.begin(fault, members.toArray(Integer[]::new));
+    private RecordedExchange.Episode begin(Fault fault, List<Integer> members) {
+        return recordedExchange.begin(fault, members.toArray(Integer[]::new));
     }
 
     private List<String> names(List<Integer> members) {

@@ -19,23 +19,24 @@ class ResumingTest {
 
     @Test
     void publishingResumesAfterOneSidedLossAndAPowerCutWhileTwoMembersLie() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            try (var named = Load.start(trial, partitions);
-                    var expiring = new ExpiringLoad(trial, partitions, 1);
-                    var _ = trial.begin(Fault.EQUIVOCATE, 2, 5);
-                    var _ = trial.begin(Fault.TAMPER, 2, 5)) {
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            try (var named = Load.start(recordedExchange, partitions);
+                    var expiring = new ExpiringLoad(recordedExchange, partitions, 1);
+                    var _ = recordedExchange.begin(Fault.EQUIVOCATE, 2, 5);
+                    var _ = recordedExchange.begin(Fault.TAMPER, 2, 5)) {
                 expiring.awaitProgress();
-                trial.during(trial.begin(Fault.MUTE, 0, 1, 3), () -> Wait.pass(LOSS));
+                recordedExchange.during(recordedExchange.begin(Fault.MUTE, 0, 1, 3), () -> Wait.pass(LOSS));
                 named.awaitProgress();
-                trial.during(trial.begin(Fault.LOSE_PROPOSALS, 0, 1, 2, 3, 4, 5, 6), () -> Wait.pass(LOSS));
-                trial.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
+                recordedExchange.during(
+                        recordedExchange.begin(Fault.LOSE_PROPOSALS, 0, 1, 2, 3, 4, 5, 6), () -> Wait.pass(LOSS));
+                recordedExchange.begin(Fault.CRASH, 0, 1, 2, 3, 4, 5, 6).close();
                 expiring.awaitProgress();
                 expiring.finish();
                 named.awaitProgress();
                 assertThat(expiring.outcomes()).containsKeys("ID_EXPIRED", "TIMED_OUT");
             }
-            trial.judge();
+            recordedExchange.judge();
         }
     }
 }

@@ -23,64 +23,70 @@ class ReturningMemberTest {
 
     @Test
     void aMemberWithAnEmptyDiskGivesNoUnmarkedStaleAnswerAndVotesAgain() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var publisher = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var publisher = recordedExchange.publisherAt(0);
             publish(publisher, partitions, 20);
 
-            var wipe = trial.begin(Fault.WIPE, RETURNING);
+            var wipe = recordedExchange.begin(Fault.WIPE, RETURNING);
             publish(publisher, partitions, 20);
-            returnAsTheFifth(trial, publisher, partitions, wipe);
-            expectItToVote(trial, publisher, partitions);
+            returnAsTheFifth(recordedExchange, publisher, partitions, wipe);
+            expectItToVote(recordedExchange, publisher, partitions);
         }
     }
 
     @Test
     void aMemberWithAnOldDiskGivesNoUnmarkedStaleAnswerAndVotesAgain() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            var partitions = trial.createTopic("releases", 14);
-            var publisher = trial.publisherAt(0);
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            var partitions = recordedExchange.createTopic("releases", 14);
+            var publisher = recordedExchange.publisherAt(0);
             publish(publisher, partitions, 20);
-            var inBackup = trial.acknowledgedEnds();
-            Path data = trial.exchange.dataFolder(RETURNING);
+            var inBackup = recordedExchange.acknowledgedEnds();
+            Path data = recordedExchange.exchange.dataFolder(RETURNING);
             Path backup = folder.resolve("backup");
-            trial.awaitCurrent(RETURNING);
-            trial.during(trial.begin(Fault.CRASH, RETURNING), () -> copy(data, backup));
+            recordedExchange.awaitCurrent(RETURNING);
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, RETURNING), () -> copy(data, backup));
             // These need its votes, which the backup lacks.
-            publishWithoutTwoOthers(trial, publisher, partitions);
+            publishWithoutTwoOthers(recordedExchange, publisher, partitions);
 
-            var down = trial.begin(Fault.CRASH, RETURNING);
+            var down = recordedExchange.begin(Fault.CRASH, RETURNING);
             restore(backup, data);
             publish(publisher, partitions, 20);
-            returnAsTheFifth(trial, publisher, partitions, down);
-            publishWithoutTwoOthers(trial, publisher, partitions);
+            returnAsTheFifth(recordedExchange, publisher, partitions, down);
+            publishWithoutTwoOthers(recordedExchange, publisher, partitions);
 
             // Once more, but now it can reach no peer: it serves what it holds, and says that this may be stale.
-            var cutOff = trial.begin(Fault.ISOLATE, RETURNING);
-            trial.during(trial.begin(Fault.CRASH, RETURNING), () -> restore(backup, data));
-            try (var reader = trial.subscriber(RETURNING, ClientOptions.DEFAULT.withOnlyMember(RETURNING))
+            var cutOff = recordedExchange.begin(Fault.ISOLATE, RETURNING);
+            recordedExchange.during(recordedExchange.begin(Fault.CRASH, RETURNING), () -> restore(backup, data));
+            try (var reader = recordedExchange
+                    .subscriber(RETURNING, ClientOptions.DEFAULT.withOnlyMember(RETURNING))
                     .fromStart(partitions)) {
                 // The crash may have taken the last certificates with it, but not the first ones.
                 inBackup.replaceAll((_, _) -> 1L);
                 reader.awaitOffsets(inBackup);
                 assertThat(reader.notMarkedStale).hasValue(0);
             }
-            try (var examiner = new Examiner(trial, RETURNING, publisher.app(), trial.acknowledgedEnds())) {
-                examiner.awaitStaleAnswers();
+            try (var stalenessProbe = new StalenessProbe(
+                    recordedExchange, RETURNING, publisher.app(), recordedExchange.acknowledgedEnds())) {
+                stalenessProbe.awaitStaleAnswers();
                 cutOff.close();
-                examiner.awaitCompleteAnswers();
+                stalenessProbe.awaitCompleteAnswers();
             }
-            expectItToVote(trial, publisher, partitions);
+            expectItToVote(recordedExchange, publisher, partitions);
         }
     }
 
     /** With two others down, its vote would make a quorum. It has forgotten earlier votes, so it must withhold it. */
     private static void returnAsTheFifth(
-            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions, Trial.Episode absence) {
-        trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
-            try (var examiner = new Examiner(trial, RETURNING, publisher.app(), trial.acknowledgedEnds())) {
+            RecordedExchange recordedExchange,
+            RecordedPublisher publisher,
+            List<TopicPartition> partitions,
+            RecordedExchange.Episode absence) {
+        recordedExchange.during(recordedExchange.begin(Fault.CRASH, 5, 6), () -> {
+            try (var stalenessProbe = new StalenessProbe(
+                    recordedExchange, RETURNING, publisher.app(), recordedExchange.acknowledgedEnds())) {
                 absence.close();
-                examiner.awaitCompleteAnswers();
+                stalenessProbe.awaitCompleteAnswers();
             }
             var waiting = publisher.sendToEach(partitions);
             Wait.pass(Wait.REFUSAL_WATCH);
@@ -89,21 +95,22 @@ class ReturningMemberTest {
         publisher.awaitAnswers();
     }
 
-    private static void expectItToVote(Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions)
+    private static void expectItToVote(
+            RecordedExchange recordedExchange, RecordedPublisher publisher, List<TopicPartition> partitions)
             throws IOException {
-        publishWithoutTwoOthers(trial, publisher, partitions);
-        trial.judge();
+        publishWithoutTwoOthers(recordedExchange, publisher, partitions);
+        recordedExchange.judge();
     }
 
     private static void publishWithoutTwoOthers(
-            Trial trial, RecordedPublisher publisher, List<TopicPartition> partitions) {
-        Wait.until(() -> "every member could vote everywhere: " + trial.statuses(), () -> {
-            var statuses = trial.statuses().values();
-            return statuses.size() == trial.members
+            RecordedExchange recordedExchange, RecordedPublisher publisher, List<TopicPartition> partitions) {
+        Wait.until(() -> "every member could vote everywhere: " + recordedExchange.statuses(), () -> {
+            var statuses = recordedExchange.statuses().values();
+            return statuses.size() == recordedExchange.members
                     && statuses.stream()
                             .allMatch(status -> status.standing() == Standing.CURRENT && status.abstaining() == 0);
         });
-        trial.during(trial.begin(Fault.CRASH, 5, 6), () -> {
+        recordedExchange.during(recordedExchange.begin(Fault.CRASH, 5, 6), () -> {
             for (var sent : publisher.publishToEach(partitions)) {
                 assertThat(sent.receipt().join().signers()).contains(RETURNING);
             }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
-import org.tallystick.checker.Verdict;
+import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.node.local.LocalNode;
 
@@ -18,23 +18,25 @@ class RollingRestartTest {
 
     @Test
     void allSevenRestartInTurnUnderLoadAndEachHandsOverFirst() throws Exception {
-        try (var trial = Trial.ofSeven(folder)) {
-            try (var load = Load.start(trial, trial.createTopic("releases", 14))) {
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            try (var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 14))) {
                 load.awaitProgress();
-                for (int member = 0; member < trial.members; member++) {
-                    LocalNode node = trial.exchange.local().node(member);
-                    trial.during(
-                            trial.begin(Fault.RESTART, member),
+                for (int member = 0; member < recordedExchange.members; member++) {
+                    LocalNode node = recordedExchange.exchange.local().node(member);
+                    recordedExchange.during(
+                            recordedExchange.begin(Fault.RESTART, member),
                             () -> Wait.until(() -> node.name() + " had stopped", () -> !node.isRunning()));
                     assertThat(node.log()).contains("leads no partition", "Stopped cleanly.");
-                    trial.awaitCurrent(member);
+                    recordedExchange.awaitCurrent(member);
                     load.awaitProgress();
                 }
             }
 
-            assertThat(trial.memberChanges()).extracting(MemberChange::reason).contains(MemberChange.Reason.STOPPING);
-            Verdict verdict = trial.judge();
-            assertThat(verdict.acknowledged()).isEqualTo(verdict.sent());
+            assertThat(recordedExchange.memberChanges())
+                    .extracting(MemberChange::reason)
+                    .contains(MemberChange.Reason.STOPPING);
+            HistoryVerdict historyVerdict = recordedExchange.judge();
+            assertThat(historyVerdict.acknowledged()).isEqualTo(historyVerdict.sent());
         }
     }
 }

@@ -43,12 +43,12 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.config.ClientProfile;
@@ -250,7 +250,7 @@ class RoomForEveryoneTest {
             Files.writeString(
                     config, Files.readString(config).replaceFirst("\\{", "{\"maxClients\": " + MAX_CLIENTS + ","));
         }
-        return new LocalExchange(files, Launch.standard());
+        return new LocalExchange(files, LaunchOptions.standard());
     }
 
     /** Opens connections to each node until it refuses, and counts them for as long as they are open. */
@@ -261,7 +261,7 @@ class RoomForEveryoneTest {
                 thief.connect(
                         thief.nextLoop(),
                         app.identity(),
-                        new Peer.Node(0, node),
+                        new RemoteIdentity.Node(0, node),
                         LinkLimits.CLIENT,
                         new ConnectionHandler() {
                             @Override

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.adversary.Fault;
-import org.tallystick.checker.Verdict;
+import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
@@ -42,7 +42,7 @@ import org.tallystick.transport.config.RosterFile;
 public final class RosterStorm {
     private static final Integer[] ALL = {0, 1, 2, 3, 4, 5, 6};
 
-    private final Trial trial;
+    private final RecordedExchange recordedExchange;
     private final Path folder;
     private final ExchangeFolder files;
     private final Random random;
@@ -54,42 +54,42 @@ public final class RosterStorm {
     private int epoch;
     private int cutsBeforeTheAnswer;
 
-    private RosterStorm(Trial trial, Path folder, long seed) {
-        this.trial = trial;
+    private RosterStorm(RecordedExchange recordedExchange, Path folder, long seed) {
+        this.recordedExchange = recordedExchange;
         this.folder = folder;
-        this.files = trial.exchange.folder();
+        this.files = recordedExchange.exchange.folder();
         this.random = new Random(seed * 0x9E3779B97F4A7C15L);
-        this.clerk = trial.connect(trial.newApp(0), ClientOptions.DEFAULT);
+        this.clerk = recordedExchange.connect(recordedExchange.newApp(0), ClientOptions.DEFAULT);
         Collections.shuffle(honest, random);
         this.liar = honest.removeLast();
         honest.add(0);
         Collections.shuffle(honest, random);
         this.down = honest.getLast();
-        trial.leaveReceiptsTo(receipts::add);
+        recordedExchange.leaveReceiptsTo(receipts::add);
     }
 
     /** Takes an empty folder and a seed. */
     public static void main(String[] args) throws Exception {
         Path folder = Path.of(args[0]);
-        try (var trial = Trial.ofSeven(folder)) {
-            System.out.println(
-                    "Held, seed " + args[1] + ": " + new RosterStorm(trial, folder, Long.parseLong(args[1])).run());
+        try (var recordedExchange = RecordedExchange.ofSeven(folder)) {
+            System.out.println("Held, seed " + args[1] + ": "
+                    + new RosterStorm(recordedExchange, folder, Long.parseLong(args[1])).run());
         }
     }
 
     private String run() throws Exception {
         Files.copy(files.rosterFile(), latestFile());
-        trial.createTopic("idle", 200);
-        List<TopicPartition> partitions = trial.createTopic("trade", 21);
-        RecordedPublisher leaversApp = trial.publisherAt(liar);
+        recordedExchange.createTopic("idle", 200);
+        List<TopicPartition> partitions = recordedExchange.createTopic("trade", 21);
+        RecordedPublisher leaversApp = recordedExchange.publisherAt(liar);
         List<RecordedPublisher.Sent> first;
-        RecordedPublisher resender = trial.publisherAt(honest.getFirst());
-        try (var load = Load.start(trial, partitions, honest)) {
+        RecordedPublisher resender = recordedExchange.publisherAt(honest.getFirst());
+        try (var load = Load.start(recordedExchange, partitions, honest)) {
             first = resender.publishToEach(partitions);
             leaversApp.publishToEach(partitions);
-            try (var _ = trial.begin(Fault.CRASH, down)) {
-                try (var _ = trial.begin(Fault.EQUIVOCATE, liar);
-                        var _ = trial.begin(Fault.TAMPER, liar)) {
+            try (var _ = recordedExchange.begin(Fault.CRASH, down)) {
+                try (var _ = recordedExchange.begin(Fault.EQUIVOCATE, liar);
+                        var _ = recordedExchange.begin(Fault.TAMPER, liar)) {
                     load.awaitProgress();
                     rotate(honest.get(0));
                     load.awaitProgress();
@@ -102,24 +102,25 @@ public final class RosterStorm {
                 }
                 seatNewcomer();
                 load.awaitProgress();
-                trial.publisherAt(liar).publishToEach(partitions);
+                recordedExchange.publisherAt(liar).publishToEach(partitions);
             }
             // More than f keys have changed, so these are answered from certificates that no longer stand alone.
             Wait.onAll(
                     first.stream().map(sent -> resender.resend(sent).receipt()).toList());
-            trial.awaitCurrent(down);
+            recordedExchange.awaitCurrent(down);
             // The newcomer, the rotated keys and the member that slept through it all must now all vote.
-            trial.during(trial.begin(Fault.CRASH, honest.get(2), honest.get(3)), load::awaitProgress);
+            recordedExchange.during(
+                    recordedExchange.begin(Fault.CRASH, honest.get(2), honest.get(3)), load::awaitProgress);
         }
         return judge();
     }
 
     private String judge() throws IOException {
-        Verdict verdict = trial.judge();
-        assertThat(trial.memberChanges())
+        HistoryVerdict historyVerdict = recordedExchange.judge();
+        assertThat(recordedExchange.memberChanges())
                 .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
                 .allMatch(change -> change.memberName().equals(files.roster().memberName(liar)));
-        int cases = Accusations.requireOnly(List.of(files.roster().memberName(liar)), trial.exchange);
+        int cases = AccusedMembers.requireOnly(List.of(files.roster().memberName(liar)), recordedExchange.exchange);
 
         List<Receipt> all = List.copyOf(receipts);
         OfflineReceipts.verify(all, files.rosterFile());
@@ -133,13 +134,13 @@ public final class RosterStorm {
         }
         return "%d acknowledged, %d receipts, %d not conclusive, %d anchored, %d files of evidence, %d of 3 power cuts before the enactment's answer, %d unsynced bytes lost"
                 .formatted(
-                        verdict.acknowledged(),
+                        historyVerdict.acknowledged(),
                         all.size(),
                         inconclusive.size(),
                         anchored.size(),
                         cases,
                         cutsBeforeTheAnswer,
-                        trial.exchange.unsyncedBytesLost());
+                        recordedExchange.exchange.unsyncedBytesLost());
     }
 
     private void rotate(int member) throws IOException {
@@ -164,20 +165,20 @@ public final class RosterStorm {
     private void seatNewcomer() throws IOException {
         Roster roster = RosterFile.read(latestFile());
         var authority = KeyFile.readAuthority(folder.resolve("rail.key"));
-        trial.replaced(liar, name -> {
+        recordedExchange.replaced(liar, name -> {
             ClientProfile app = ClientProfile.issue(roster, liar, authority, name);
             return new Identity(roster, app.credential(), app.keys());
         });
-        try (var _ = trial.begin(Fault.WIPE, liar)) {
+        try (var _ = recordedExchange.begin(Fault.WIPE, liar)) {
             editConfig(liar, "\"member\" *: *\"[^\"]*\"", "\"member\": \"railway\"");
             editConfig(liar, "\"keys\" *: *\"[^\"]*\"", "\"keys\": \"" + folder.resolve("rail-0.key") + "\"");
             editConfig(liar, "\"roster\" *: *\"[^\"]*\"", "\"roster\": \"" + latestFile() + "\"");
         }
-        Wait.until("the newcomer answered", () -> trial.statuses().containsKey(liar));
+        Wait.until("the newcomer answered", () -> recordedExchange.statuses().containsKey(liar));
         Wait.pass(Duration.ofMillis(random.nextInt(1_000)));
-        trial.begin(Fault.CRASH, ALL).close();
-        Wait.until(() -> "the newcomer voted: " + trial.statuses(), () -> {
-            NodeStatus status = trial.statuses().get(liar);
+        recordedExchange.begin(Fault.CRASH, ALL).close();
+        Wait.until(() -> "the newcomer voted: " + recordedExchange.statuses(), () -> {
+            NodeStatus status = recordedExchange.statuses().get(liar);
             return status != null && status.abstaining() == 0;
         });
     }
@@ -196,7 +197,7 @@ public final class RosterStorm {
     private void enactAmidAPowerCut() {
         Enactment enactment = Enactment.of(proposal(), clerk.roster());
         CompletableFuture<Roster> enacted;
-        try (var _ = trial.begin(Fault.SLOW_DISK, Duration.ofMillis(80), ALL)) {
+        try (var _ = recordedExchange.begin(Fault.SLOW_DISK, Duration.ofMillis(80), ALL)) {
             Wait.pass(Duration.ofMillis(500));
             enacted = clerk.governance().enact(enactment);
             int millis = random.nextInt(100, 1_500);
@@ -205,7 +206,7 @@ public final class RosterStorm {
             System.out.printf(
                     "%s power cut %d ms into change %d; liar %d, honest %s%n",
                     Instant.now(), millis, epoch, liar, honest);
-            trial.begin(Fault.CRASH, ALL).close();
+            recordedExchange.begin(Fault.CRASH, ALL).close();
         }
         assertThat(Wait.on(enacted).epoch()).isEqualTo(epoch);
         assertThat(tally("roster status --wait 180 --timeout 180")).contains("That change is complete");

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.Interceptors;
 import org.tallystick.node.NodeMain;
-import org.tallystick.node.Wiring;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
 
@@ -41,8 +41,8 @@ public final class SmallDisks implements AutoCloseable {
         }
     }
 
-    static Launch launch() {
-        return Launch.standard().withMain(SmallDisks.class);
+    static LaunchOptions launch() {
+        return LaunchOptions.standard().withMain(SmallDisks.class);
     }
 
     static long freeBytes(Path data) {
@@ -78,7 +78,7 @@ public final class SmallDisks implements AutoCloseable {
     }
 
     public static void main(String[] args) {
-        NodeMain.run(Path.of(args[0]), config -> new Wiring() {
+        NodeMain.run(Path.of(args[0]), config -> new Interceptors() {
             @Override
             public StoreOptions storeSizes() {
                 return STORE;

@@ -53,9 +53,10 @@ class ConsoleTest {
         try (var exchange =
                         FaultyExchange.start(ExchangePlan.of(files.path(), 7).withJvmOptions(NODE_OPTIONS));
                 var console = ConsolePort.open(files, 0);
-                var harbour = new Harbour(exchange)) {
-            Files.write(folder.resolve("hostile.receipt"), harbour.furnish().encode());
-            harbour.startTraffic();
+                var consoleFixture = new ConsoleFixture(exchange)) {
+            Files.write(
+                    folder.resolve("hostile.receipt"), consoleFixture.furnish().encode());
+            consoleFixture.startTraffic();
 
             tour(
                     Map.of(
@@ -67,11 +68,11 @@ class ConsoleTest {
                             "FINGERPRINT",
                             files.roster().exchange().toString(),
                             "SECRET",
-                            Harbour.SECRET,
+                            ConsoleFixture.SECRET,
                             "FOLDER",
                             folder.toString()),
                     Map.of(
-                            "pass the proposal", harbour::passTheOpenProposal,
+                            "pass the proposal", consoleFixture::passTheOpenProposal,
                             "freeze shipping-line", () -> exchange.begin(Fault.PAUSE, SHIPPING_LINE),
                             "make second-bank lie", () -> exchange.begin(Fault.EQUIVOCATE, SECOND_BANK),
                             "kill customs", () -> exchange.begin(Fault.CRASH, 0)));

@@ -16,7 +16,7 @@ import org.tallystick.adversary.Fault;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -42,13 +42,13 @@ public final class Equivocator {
 
     private record Story(BundleId rival, BitSet audience) {}
 
-    private final Liar liar;
+    private final LyingMember lyingMember;
     private final Map<Integer, Fork> forks = new HashMap<>();
     private final LinkedHashMap<BundleId, Story> stories = new LinkedHashMap<>();
     private @Nullable Proposal latestRival;
 
-    public Equivocator(Liar liar) {
-        this.liar = liar;
+    public Equivocator(LyingMember lyingMember) {
+        this.lyingMember = lyingMember;
     }
 
     /** Prepares a rival for another leader's proposal, to vote for in its place. */
@@ -68,7 +68,7 @@ public final class Equivocator {
         if (!story.audience().get(peer)) {
             return proposal;
         }
-        liar.switches().fire(Fault.EQUIVOCATE, 1);
+        lyingMember.switches().fire(Fault.EQUIVOCATE, 1);
         return rival;
     }
 
@@ -78,8 +78,8 @@ public final class Equivocator {
         if (told.equals(envelope.statements())) {
             return envelope;
         }
-        liar.switches().fire(Fault.EQUIVOCATE, 1);
-        return liar.envelope(told.subList(0, Math.min(told.size(), Envelope.MAX_STATEMENTS)));
+        lyingMember.switches().fire(Fault.EQUIVOCATE, 1);
+        return lyingMember.envelope(told.subList(0, Math.min(told.size(), Envelope.MAX_STATEMENTS)));
     }
 
     private synchronized List<Statement> retell(int peer, List<Statement> statements) {
@@ -94,12 +94,15 @@ public final class Equivocator {
                         told.add(new Statement.Vote(phase, story.rival(), LeafSet.ALL));
                     }
                 }
-            } else if (statement instanceof Statement.Report report
+            } else if (statement instanceof Statement.ViewChange viewChange
                     && audience(System.currentTimeMillis()).get(peer)) {
                 // It denies its lock, in the hope that the next leader drops a committed batch.
-                ChainHead genesis = ChainHead.genesis(liar.seat().roster().exchange(), report.partition());
-                told.add(new Statement.Report(
-                        report.view(), new Leaf(report.partition(), 0, 0, genesis.hash()), report.echoes()));
+                ChainHead genesis =
+                        ChainHead.genesis(lyingMember.seat().roster().exchange(), viewChange.partition());
+                told.add(new Statement.ViewChange(
+                        viewChange.view(),
+                        new Leaf(viewChange.partition(), 0, 0, genesis.hash()),
+                        viewChange.echoes()));
             } else {
                 told.add(statement);
             }
@@ -122,7 +125,8 @@ public final class Equivocator {
         Batch batch = entry.batch();
         if (batch.checkpoint() != null) {
             // Its contents follow from its parent, so only its time can differ.
-            return new Proposal.Entry(entry.view(), Chains.like(batch, Chains.before(batch), 1, List.of()), List.of());
+            return new Proposal.Entry(
+                    entry.view(), ChainEdits.like(batch, ChainEdits.before(batch), 1, List.of()), List.of());
         }
         PublisherId first = batch.slices().getFirst().header().publisher();
         List<Integer> order = IntStream.range(0, batch.slices().size())
@@ -135,11 +139,11 @@ public final class Equivocator {
                         && fork.truth().isFollowedBy(batch.header())
                         && batch.header().timeMillis() - fork.truth().timeMillis() < PIPELINE_MILLIS
                 ? fork.rival()
-                : Chains.before(batch);
-        Batch rival = Chains.like(
+                : ChainEdits.before(batch);
+        Batch rival = ChainEdits.like(
                 batch, parent, 1, order.stream().map(batch.slices()::get).toList());
         forks.put(batch.partition(), new Fork(batch.head(), rival.head()));
-        List<Admission> admissions = entry.admissions().isEmpty()
+        List<Authenticator> admissions = entry.admissions().isEmpty()
                 ? List.of()
                 : order.stream().map(entry.admissions()::get).toList();
         return new Proposal.Entry(entry.view(), rival, admissions);
@@ -148,9 +152,9 @@ public final class Equivocator {
     /** About half of the honest members. With an odd number, the truth and the rival take turns at the larger half. */
     private BitSet audience(long timeMillis) {
         long round = timeMillis / SIDES_LAST_MILLIS;
-        var honest =
-                new ArrayList<>(IntStream.range(0, liar.seat().size()).boxed().toList());
-        honest.removeAll(liar.accomplices(Fault.EQUIVOCATE));
+        var honest = new ArrayList<>(
+                IntStream.range(0, lyingMember.seat().size()).boxed().toList());
+        honest.removeAll(lyingMember.accomplices(Fault.EQUIVOCATE));
         Collections.shuffle(honest, new SplittableRandom(round));
         var audience = new BitSet();
         honest.subList(0, (honest.size() + (int) (round % 2)) / 2).forEach(audience::set);

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.FaultSwitches;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -14,40 +14,40 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /** Censors, equivocates, tampers and feigns staleness between a node and its peers. Heartbeats stay healthy. Thread-safe. */
 public final class PeerLies {
-    private final Liar liar;
-    private final Forger forger;
+    private final LyingMember lyingMember;
+    private final ProofForger proofForger;
     private final TrimForger trims;
     private final Equivocator equivocator;
     private final Spammer spammer;
 
     private final Smuggler smuggler;
 
-    public PeerLies(Liar liar, Spammer spammer) {
-        this.smuggler = new Smuggler(liar.switches());
-        this.liar = liar;
-        this.forger = new Forger(liar);
-        this.trims = new TrimForger(liar);
-        this.equivocator = new Equivocator(liar);
+    public PeerLies(LyingMember lyingMember, Spammer spammer) {
+        this.smuggler = new Smuggler(lyingMember.switches());
+        this.lyingMember = lyingMember;
+        this.proofForger = new ProofForger(lyingMember);
+        this.trims = new TrimForger(lyingMember);
+        this.equivocator = new Equivocator(lyingMember);
         this.spammer = spammer;
     }
 
     /** What the node is shown in place of a peer's message; null for nothing. */
     public @Nullable PeerMessage onReceive(PeerMessage message) {
         if (message instanceof Proposal proposal) {
-            if (liar.switches().isOn(Fault.EQUIVOCATE)) {
+            if (lyingMember.switches().isOn(Fault.EQUIVOCATE)) {
                 equivocator.overhear(proposal);
             }
             if (isFlooding()) {
                 spammer.overhear(proposal);
             }
-        } else if (message instanceof Relay relay && liar.switches().isOn(Fault.CENSOR)) {
-            List<Submission> kept = liar.uncensored(relay.submissions());
+        } else if (message instanceof Relay relay && lyingMember.switches().isOn(Fault.CENSOR)) {
+            List<Submission> kept = lyingMember.uncensored(relay.submissions());
             return kept.isEmpty() ? null : new Relay(kept, relay.isLate());
         }
         return message;
@@ -68,13 +68,13 @@ public final class PeerLies {
     }
 
     private boolean isFlooding() {
-        Switchboard switches = liar.switches();
+        FaultSwitches switches = lyingMember.switches();
         return switches.isOn(Fault.SPAM) || switches.isOn(Fault.FORGE) || switches.isOn(Fault.PARTIAL_TAGS);
     }
 
     /** What {@code peer} is sent in place of the node's message; null for nothing. */
     public @Nullable PeerMessage onSend(int peer, PeerMessage message) {
-        Switchboard switches = liar.switches();
+        FaultSwitches switches = lyingMember.switches();
         overhear(message);
         return switch (message) {
             case Envelope _
@@ -102,17 +102,19 @@ public final class PeerLies {
     }
 
     private Proposal withoutTags(Proposal proposal) {
-        liar.switches().fire(Fault.STRIP_TAGS, 1);
+        lyingMember.switches().fire(Fault.STRIP_TAGS, 1);
         return new Proposal(proposal.entries().stream()
                 .map(entry -> new Proposal.Entry(
                         entry.view(),
                         entry.batch(),
-                        entry.admissions().stream().map(Admission::withoutTags).toList()))
+                        entry.admissions().stream()
+                                .map(Authenticator::withoutTags)
+                                .toList()))
                 .toList());
     }
 
     private Relay withoutTags(Relay relay) {
-        liar.switches().fire(Fault.STRIP_TAGS, 1);
+        lyingMember.switches().fire(Fault.STRIP_TAGS, 1);
         return new Relay(
                 relay.submissions().stream()
                         .map(real ->
@@ -123,7 +125,8 @@ public final class PeerLies {
 
     /** A peer that believes this survey thinks that it has caught up. Only a survey counts: the rest answer nobody. */
     private Heartbeat withoutNews(Heartbeat truth) {
-        liar.switches()
+        lyingMember
+                .switches()
                 .fire(Fault.STALE, truth.survey() != null && !truth.heights().isEmpty() ? 1 : 0);
         return new Heartbeat(
                 truth.boot(),
@@ -136,7 +139,7 @@ public final class PeerLies {
     }
 
     private @Nullable PeerMessage tampered(HistoryReply reply) {
-        liar.switches().fire(Fault.TAMPER, 1);
+        lyingMember.switches().fire(Fault.TAMPER, 1);
         var random = ThreadLocalRandom.current();
         var ranges = new ArrayList<>(reply.ranges());
         var starts = new ArrayList<>(reply.starts());
@@ -153,14 +156,14 @@ public final class PeerLies {
             ranges.set(victim, new CertifiedRange(List.of(range.last()), range.certificate()));
             starts.add(trims.inventStartBefore(range.last()));
         } else {
-            ranges.set(victim, forger.forge(range));
+            ranges.set(victim, proofForger.forge(range));
         }
         return new HistoryReply(reply.id(), ranges, starts);
     }
 
     private PeerMessage tampered(LockChain chain) {
-        liar.switches().fire(Fault.TAMPER, 1);
-        CertifiedRange forged = forger.forge(new CertifiedRange(chain.batches(), chain.proof()));
+        lyingMember.switches().fire(Fault.TAMPER, 1);
+        CertifiedRange forged = proofForger.forge(new CertifiedRange(chain.batches(), chain.proof()));
         return new LockChain(forged.certificate(), forged.batches());
     }
 }

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.FaultSwitches;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -20,12 +20,12 @@ import org.tallystick.ledger.wire.ToNode;
  * governance height of its last honest batch there, when the publisher may still have had the right. Thread-safe.
  */
 public final class Smuggler {
-    private final Switchboard switches;
+    private final FaultSwitches switches;
     private final Map<PublisherId, Submission> offered = new ConcurrentHashMap<>();
     private final Map<Integer, Submission> contraband = new ConcurrentHashMap<>();
     private final Map<Integer, Long> honestHeights = new ConcurrentHashMap<>();
 
-    public Smuggler(Switchboard switches) {
+    public Smuggler(FaultSwitches switches) {
         this.switches = switches;
     }
 
@@ -68,7 +68,7 @@ public final class Smuggler {
         }
         BatchHeader header = batch.header();
         Batch loaded = Batch.after(
-                Chains.before(batch),
+                ChainEdits.before(batch),
                 header.group(),
                 header.epoch(),
                 header.timeMillis(),

@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -29,9 +29,9 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * Makes the flood: well-signed demands for new leaders, and badly signed messages for every lane. It listens to the
@@ -43,16 +43,16 @@ public final class Spammer {
 
     public record Target(int partition, int leader) {}
 
-    private final Liar liar;
-    private final Forger forger;
+    private final LyingMember lyingMember;
+    private final ProofForger proofForger;
     private final Map<Integer, Long> views = new ConcurrentHashMap<>();
     private volatile int highestPartition;
     private volatile Statement.Progress progress = new Statement.Progress(0, 0);
     private volatile @Nullable Submission sample;
 
-    public Spammer(Liar liar) {
-        this.liar = liar;
-        this.forger = new Forger(liar);
+    public Spammer(LyingMember lyingMember) {
+        this.lyingMember = lyingMember;
+        this.proofForger = new ProofForger(lyingMember);
     }
 
     /** Learns from a message that this node sends, or from a proposal that it receives. */
@@ -86,7 +86,7 @@ public final class Spammer {
         var random = ThreadLocalRandom.current();
         int partition = partitions.getFirst();
         return List.of(
-                liar.envelope(demands(partitions)),
+                lyingMember.envelope(demands(partitions)),
                 new Rejoin(random.nextBoolean() ? progress.boot() : random.nextLong(), partitions),
                 new ViewQuery(partition),
                 new LockQuery(new Height(partition, 0)),
@@ -95,16 +95,17 @@ public final class Spammer {
 
     /** One message for each lane. They are new each time, so that no cache of signatures helps the victim. */
     public List<PeerMessage> badlySigned() {
-        Seat seat = liar.seat();
+        Seat seat = lyingMember.seat();
         int partition = somePartitions(1).getFirst();
         var messages = new ArrayList<PeerMessage>(List.of(badEnvelope(), new NewViews(List.of(coup(partition)))));
         Submission real = sample;
         if (real != null) {
             byte[] record = new byte[64];
             ThreadLocalRandom.current().nextBytes(record);
-            Slice slice = Chains.withRecords(real.slice(), List.of(record));
+            Slice slice = ChainEdits.withRecords(real.slice(), List.of(record));
             int target = slice.header().partition();
-            CertifiedRange range = forger.invent(ChainHead.genesis(seat.roster().exchange(), target), slice);
+            CertifiedRange range =
+                    proofForger.invent(ChainHead.genesis(seat.roster().exchange(), target), slice);
             messages.add(new Relay(List.of(new Submission(slice, real.admission()))));
             messages.add(new Proposal(
                     List.of(new Proposal.Entry(nextViewLed(target), range.first(), List.of(real.admission())))));
@@ -123,9 +124,9 @@ public final class Spammer {
         for (int i = 0; i < SLICES_PER_RELAY; i++) {
             byte[] record = new byte[16];
             ThreadLocalRandom.current().nextBytes(record);
-            forged.add(new Submission(Chains.withRecords(real.slice(), List.of(record)), real.admission()));
+            forged.add(new Submission(ChainEdits.withRecords(real.slice(), List.of(record)), real.admission()));
         }
-        return List.of(new Relay(forged), Doubt.of(real.slice(), real.admission()));
+        return List.of(new Relay(forged), BadSignature.of(real.slice(), real.admission()));
     }
 
     /** A partition that has had traffic, and its leader as last overheard. Null if there has been none. */
@@ -136,15 +137,20 @@ public final class Spammer {
                 ? null
                 : new Target(
                         partition,
-                        Succession.leader(partition, view, liar.seat().size()));
+                        LeaderSchedule.leader(
+                                partition, view, lyingMember.seat().size()));
     }
 
     /** Its own signature, but made for another seat: only the full check shows it to be wrong. */
     private Envelope badEnvelope() {
         var salt = new Statement.Progress(0, ThreadLocalRandom.current().nextLong());
-        Seat seat = liar.seat();
+        Seat seat = lyingMember.seat();
         return Envelope.sign(
-                seat.roster(), seat.groupId() + 1, liar.member(), liar.keys().get(liar.member()), List.of(salt));
+                seat.roster(),
+                seat.groupId() + 1,
+                lyingMember.member(),
+                lyingMember.keys().get(lyingMember.member()),
+                List.of(salt));
     }
 
     private List<Statement> demands(List<Integer> partitions) {
@@ -154,7 +160,7 @@ public final class Spammer {
             long step = random.nextInt(8) == 0 ? random.nextLong(1, 1L << 60) : random.nextInt(1, 3);
             long view = views.getOrDefault(partition, 0L) + step;
             statements.add(new Statement.AskView(partition, view, random.nextBoolean()));
-            statements.add(new Statement.Report(view, noLock(partition), List.of()));
+            statements.add(new Statement.ViewChange(view, noLock(partition), List.of()));
         }
         return statements;
     }
@@ -162,18 +168,19 @@ public final class Spammer {
     /** A view that this member would lead, started on reports that it wrote in the others' names. */
     private NewView coup(int partition) {
         long view = nextViewLed(partition);
-        var report = new Statement.Report(view, noLock(partition), List.of());
+        var viewChange = new Statement.ViewChange(view, noLock(partition), List.of());
         var salt = new Statement.Progress(0, ThreadLocalRandom.current().nextLong());
-        Endorsement own = liar.envelope(List.of(salt, report)).endorsementOf(1);
-        List<Signed<Statement.Report>> reports = IntStream.range(0, liar.seat().quorum())
-                .mapToObj(signer -> new Signed<>(report, new Endorsement(signer, own.path(), own.signature())))
+        StatementProof own = lyingMember.envelope(List.of(salt, viewChange)).endorsementOf(1);
+        List<Signed<Statement.ViewChange>> reports = IntStream.range(
+                        0, lyingMember.seat().quorum())
+                .mapToObj(signer -> new Signed<>(viewChange, new StatementProof(signer, own.path(), own.signature())))
                 .toList();
-        return new NewView(view, report.lock(), null, reports);
+        return new NewView(view, viewChange.lock(), null, reports);
     }
 
     private long nextViewLed(int partition) {
         long view = views.getOrDefault(partition, 0L) + 1;
-        while (Succession.leader(partition, view, liar.seat().size()) != liar.member()) {
+        while (LeaderSchedule.leader(partition, view, lyingMember.seat().size()) != lyingMember.member()) {
             view++;
         }
         return view;
@@ -184,6 +191,7 @@ public final class Spammer {
                 partition,
                 0,
                 0,
-                ChainHead.genesis(liar.seat().roster().exchange(), partition).hash());
+                ChainHead.genesis(lyingMember.seat().roster().exchange(), partition)
+                        .hash());
     }
 }

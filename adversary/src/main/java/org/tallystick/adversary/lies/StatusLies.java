@@ -13,15 +13,15 @@ public final class StatusLies {
 
     private StatusLies() {}
 
-    public static NodeStatus told(Liar liar, NodeStatus truth) {
-        if (liar.switches().isOn(Fault.FEIGN_HEALTH)) {
-            liar.switches().fire(Fault.FEIGN_HEALTH, 1);
+    public static NodeStatus told(LyingMember lyingMember, NodeStatus truth) {
+        if (lyingMember.switches().isOn(Fault.FEIGN_HEALTH)) {
+            lyingMember.switches().fire(Fault.FEIGN_HEALTH, 1);
             return new NodeStatus(
                     Standing.CURRENT,
                     truth.partitions(),
                     0,
                     0,
-                    liar.seat().size(),
+                    lyingMember.seat().size(),
                     0,
                     0,
                     truth.certifiedBatches(),
@@ -31,11 +31,11 @@ public final class StatusLies {
                     truth.counters(),
                     truth.views());
         }
-        if (liar.switches().isOn(Fault.FEIGN_TROUBLE)) {
-            liar.switches().fire(Fault.FEIGN_TROUBLE, 1);
+        if (lyingMember.switches().isOn(Fault.FEIGN_TROUBLE)) {
+            lyingMember.switches().fire(Fault.FEIGN_TROUBLE, 1);
             var counters = new TreeMap<>(truth.counters());
-            counters.replaceAll((_, _) -> liar.member() % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
-            for (int member = 0; member < liar.seat().size(); member++) {
+            counters.replaceAll((_, _) -> lyingMember.member() % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
+            for (int member = 0; member < lyingMember.seat().size(); member++) {
                 counters.put("peers.messages-rejected." + member, 1L);
                 counters.put("peers.shunned." + member, 1L);
             }

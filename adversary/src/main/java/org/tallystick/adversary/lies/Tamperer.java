@@ -8,22 +8,22 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** Falsifies what one client is told. */
 final class Tamperer {
-    private final Forger forger;
+    private final ProofForger proofForger;
     private final TrimForger trims;
     private final Map<Integer, Long> subscriptionIds = new HashMap<>();
     /** A true checkpoint, of any partition. Shown at the wrong moment it proves no gap, though every signature is good. */
     private @Nullable CertifiedCheckpoint keepsake;
 
-    Tamperer(Liar liar) {
-        forger = new Forger(liar);
-        trims = new TrimForger(liar);
+    Tamperer(LyingMember lyingMember) {
+        proofForger = new ProofForger(lyingMember);
+        trims = new TrimForger(lyingMember);
     }
 
     void overhear(ToNode.Subscribe subscribe) {
@@ -40,14 +40,15 @@ final class Tamperer {
     ToClient falseAnswerTo(Slice slice) {
         return switch (ThreadLocalRandom.current().nextInt(5)) {
             case 0, 1 -> acknowledgement(slice);
-            case 2 -> acknowledgement(Chains.altered(slice)); // "Your sequence number is taken."
+            case 2 -> acknowledgement(ChainEdits.altered(slice)); // "Your sequence number is taken."
             case 3 -> new ToClient.Expired(trims.inventExpiry(slice.header()));
-            default -> ToClient.Refused.of(slice.header(), Forger.any(Refusal.values()));
+            default -> ToClient.Refused.of(slice.header(), ProofForger.any(Refusal.values()));
         };
     }
 
     private ToClient acknowledgement(Slice slice) {
-        return new ToClient.Logged(forger.inventProof(slice), slice.records().hashes());
+        return new ToClient.Logged(
+                proofForger.inventProof(slice), slice.records().hashes());
     }
 
     /** What the client is sent in place of the truth; null for nothing. */
@@ -59,29 +60,29 @@ final class Tamperer {
         return switch (truth) {
             case ToClient.Deliver(var range)
             when claimsTrim -> falseTrim(subscriptionIds.getOrDefault(range.partition(), 0L), range);
-            case ToClient.Deliver(var range) -> omits ? null : new ToClient.Deliver(forger.forge(range));
+            case ToClient.Deliver(var range) -> omits ? null : new ToClient.Deliver(proofForger.forge(range));
             case ToClient.Fetched(long id, int partition, var range)
             when range != null ->
                 claimsTrim
                         ? falseTrim(id, range)
-                        : new ToClient.Fetched(id, partition, omits ? null : forger.forge(range));
+                        : new ToClient.Fetched(id, partition, omits ? null : proofForger.forge(range));
             case ToClient.Trimmed(long id, var proof) -> new ToClient.Trimmed(id, trims.forge(proof));
             case ToClient.LatestCheckpoint(long id, int partition, var proof, var path, var _)
             when proof != null -> new ToClient.LatestCheckpoint(id, partition, omits ? null : trims.forge(proof), path);
             case ToClient.Logged(var proof, var hashes) ->
-                omits ? null : new ToClient.Logged(forger.misplace(proof), hashes);
+                omits ? null : new ToClient.Logged(proofForger.misplace(proof), hashes);
             case ToClient.Expired(var proof) -> new ToClient.Expired(trims.forge(proof));
             case ToClient.Latest(long id, int partition, var proof, var expired) ->
                 new ToClient.Latest(
                         id,
                         partition,
-                        omits || proof == null ? null : forger.misplace(proof),
+                        omits || proof == null ? null : proofForger.misplace(proof),
                         omits || expired == null ? null : trims.forge(expired));
             case ToClient.HeadProof(long id, int partition, var proof, var _)
             when proof != null ->
                 omits
-                        ? new ToClient.Failed(id, partition, Forger.any(Problem.values()))
-                        : new ToClient.HeadProof(id, partition, forger.misplace(proof));
+                        ? new ToClient.Failed(id, partition, ProofForger.any(QueryError.values()))
+                        : new ToClient.HeadProof(id, partition, proofForger.misplace(proof));
             case ToClient.Located(long id, int partition, long height) ->
                 new ToClient.Located(id, partition, height + 1);
             // Heads from the future slander the reader's honest member as stale.

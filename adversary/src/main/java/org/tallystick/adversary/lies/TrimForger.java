@@ -27,12 +27,12 @@ import org.tallystick.ledger.proof.SequenceProof;
 
 /** Makes false checkpoints, and on them false claims that data is gone or that a message is logged. Thread-safe. */
 final class TrimForger {
-    private final Liar liar;
-    private final Forger forger;
+    private final LyingMember lyingMember;
+    private final ProofForger proofForger;
 
-    TrimForger(Liar liar) {
-        this.liar = liar;
-        this.forger = new Forger(liar);
+    TrimForger(LyingMember lyingMember) {
+        this.lyingMember = lyingMember;
+        this.proofForger = new ProofForger(lyingMember);
     }
 
     /** Claims that everything up to the end of a true range is trimmed. */
@@ -49,7 +49,7 @@ final class TrimForger {
 
     /** A true checkpoint with its trim point moved on. */
     CertifiedCheckpoint forge(CertifiedCheckpoint truth) {
-        Checkpoint moved = Chains.falsified(truth.checkpoint());
+        Checkpoint moved = ChainEdits.falsified(truth.checkpoint());
         return ThreadLocalRandom.current().nextBoolean()
                 ? new CertifiedCheckpoint(moved, truth.batch())
                 : certify(moved, truth.batch().certificate());
@@ -72,7 +72,7 @@ final class TrimForger {
 
     /** Asks a peer to jump to just before a true batch, and to forget every publisher, so that they can be replayed. */
     LogStart inventStartBefore(Batch next) {
-        ChainHead head = Chains.before(next);
+        ChainHead head = ChainEdits.before(next);
         Snapshot state = snapshot(head, List.of());
         return new LogStart(certify(new Checkpoint(state, state, Retention.DEFAULT), null), history(head), List.of());
     }
@@ -94,7 +94,7 @@ final class TrimForger {
     }
 
     private CertifiedCheckpoint certify(Checkpoint checkpoint, @Nullable QuorumProof model) {
-        Seat seat = liar.seat();
+        Seat seat = lyingMember.seat();
         BatchHeader header = Batch.checkpointAfter(
                         checkpoint.here().head(),
                         seat.groupId(),
@@ -104,7 +104,7 @@ final class TrimForger {
                         checkpoint)
                 .header();
         return new CertifiedCheckpoint(
-                checkpoint, new CertifiedHeader(List.of(header), forger.certificate(header, model)));
+                checkpoint, new CertifiedHeader(List.of(header), proofForger.certificate(header, model)));
     }
 
     private static Snapshot snapshot(ChainHead head, List<SequenceEntry> entries) {

@@ -5,16 +5,16 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.FaultSwitches;
 import org.tallystick.storage.device.Disk;
 
 /** A disk whose syncs can be made slow, and which lists its unsynced writes so that a crash can lose them. */
 public final class FaultyDisk implements Disk {
     private final Disk disk;
     private final UnsyncedWrites unsynced;
-    private final Switchboard switches;
+    private final FaultSwitches switches;
 
-    public FaultyDisk(Disk disk, UnsyncedWrites unsynced, Switchboard switches) {
+    public FaultyDisk(Disk disk, UnsyncedWrites unsynced, FaultSwitches switches) {
         this.disk = disk;
         this.unsynced = unsynced;
         this.switches = switches;

@@ -2,8 +2,8 @@ package org.tallystick.adversary.node;
 
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
-import org.tallystick.adversary.lies.ClientLies;
-import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.lies.ConnectionLies;
+import org.tallystick.adversary.lies.LyingMember;
 import org.tallystick.adversary.lies.StatusLies;
 import org.tallystick.adversary.machine.DelayLine;
 import org.tallystick.ledger.codec.MalformedException;
@@ -16,16 +16,17 @@ final class FaultyClientLink {
     private static final int SETUP_TRIPS = 6;
 
     private final Consumer<ToClient> network;
-    private final Liar liar;
-    private final ClientLies lies;
+    private final LyingMember lyingMember;
+    private final ConnectionLies lies;
     private final long oneWayNanos;
     private final DelayLine inbound;
     private final DelayLine outbound;
 
-    FaultyClientLink(Consumer<ToClient> network, Liar liar, ScheduledExecutorService timer, long oneWayNanos) {
+    FaultyClientLink(
+            Consumer<ToClient> network, LyingMember lyingMember, ScheduledExecutorService timer, long oneWayNanos) {
         this.network = network;
-        this.liar = liar;
-        this.lies = new ClientLies(liar, this::send);
+        this.lyingMember = lyingMember;
+        this.lies = new ConnectionLies(lyingMember, this::send);
         this.oneWayNanos = oneWayNanos;
         this.inbound = new DelayLine(timer, SETUP_TRIPS * oneWayNanos);
         this.outbound = new DelayLine(timer, (SETUP_TRIPS - 1) * oneWayNanos);
@@ -52,7 +53,7 @@ final class FaultyClientLink {
 
     void answer(ToClient answer) {
         if (answer instanceof ToClient.Status status) {
-            network.accept(new ToClient.Status(status.id(), StatusLies.told(liar, status.status())));
+            network.accept(new ToClient.Status(status.id(), StatusLies.told(lyingMember, status.status())));
             return;
         }
         ToClient told = lies.onAnswer(answer);

@@ -6,17 +6,17 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.tallystick.adversary.Switchboard;
-import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.FaultSwitches;
+import org.tallystick.adversary.lies.LyingMember;
 import org.tallystick.adversary.machine.UnsyncedWrites;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.node.Interceptors;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.NodeMain;
-import org.tallystick.node.Wiring;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.transport.config.KeyFile;
 
-/** Runs a node that obeys its {@link Switchboard}. */
+/** Runs a node that obeys its {@link FaultSwitches}. */
 public final class FaultyNodeMain {
     private FaultyNodeMain() {}
 
@@ -36,15 +36,15 @@ public final class FaultyNodeMain {
         return folder.nodeFolder(member, group).resolve("unsynced.map");
     }
 
-    private static Wiring wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
+    private static Interceptors wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
         int member = config.seat().member();
         int group = config.seat().groupId();
         List<SigningKey> keys = IntStream.range(0, folder.size())
                 .mapToObj(owner -> KeyFile.read(folder.keyFile(owner, group)).signing())
                 .toList();
         try {
-            return new FaultyWiring(
-                    new Liar(config.seat(), keys, new Switchboard(switchboardFile(folder, member, group))),
+            return new FaultInterceptors(
+                    new LyingMember(config.seat(), keys, new FaultSwitches(switchboardFile(folder, member, group))),
                     folder.authority(member),
                     new UnsyncedWrites(unsyncedWritesFile(folder, member, group)),
                     new Distances(member, rttMillis));

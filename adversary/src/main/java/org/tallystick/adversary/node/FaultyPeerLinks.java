@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.Switchboard;
-import org.tallystick.adversary.lies.Liar;
+import org.tallystick.adversary.FaultSwitches;
+import org.tallystick.adversary.lies.LyingMember;
 import org.tallystick.adversary.lies.PeerLies;
 import org.tallystick.adversary.machine.DelayLine;
 import org.tallystick.consensus.message.Lane;
@@ -19,24 +19,24 @@ import org.tallystick.node.peers.PeerSender;
 /** The way out to the peers: first the lies, then the delays, then the split in the network. */
 final class FaultyPeerLinks implements PeerSender {
     private final PeerSender network;
-    private final Switchboard switches;
+    private final FaultSwitches switches;
     private final PeerLies lies;
     private final Distances distances;
     private final List<Integer> peers;
     /** By member, then by lane: a proposal that is held back must not hold back a heartbeat. */
     private final DelayLine[][] lines;
 
-    FaultyPeerLinks(PeerSender network, Liar liar, PeerLies lies, Distances distances) {
+    FaultyPeerLinks(PeerSender network, LyingMember lyingMember, PeerLies lies, Distances distances) {
         this.network = network;
-        this.switches = liar.switches();
+        this.switches = lyingMember.switches();
         this.lies = lies;
         this.distances = distances;
-        peers = IntStream.range(0, liar.seat().size())
-                .filter(member -> member != liar.member())
+        peers = IntStream.range(0, lyingMember.seat().size())
+                .filter(member -> member != lyingMember.member())
                 .boxed()
                 .toList();
-        lines = new DelayLine[liar.seat().size()][Lane.values().length];
-        ScheduledExecutorService timer = FaultyWiring.timer("peer-delay");
+        lines = new DelayLine[lyingMember.seat().size()][Lane.values().length];
+        ScheduledExecutorService timer = FaultInterceptors.timer("peer-delay");
         for (int peer : peers) {
             Arrays.setAll(lines[peer], _ -> new DelayLine(timer, 0));
         }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.Switchboard;
+import org.tallystick.adversary.FaultSwitches;
 import org.tallystick.adversary.lies.Spammer;
 
 /**
@@ -14,7 +14,7 @@ import org.tallystick.adversary.lies.Spammer;
  * drain, with the spammer's heartbeats and its well-signed flood stuck behind it. So after each wave it hangs up. Under {@link Fault#FORGE} it gives up
  * its own traffic instead, and sends bad signatures without a pause.
  */
-record Flood(Switchboard switches, Spammer spammer, FaultyPeerLinks links, Runnable hangUp) implements Runnable {
+record Flood(FaultSwitches switches, Spammer spammer, FaultyPeerLinks links, Runnable hangUp) implements Runnable {
     private static final Duration WAVE = Duration.ofMillis(300);
     private static final Duration LULL = Duration.ofMillis(1_700);
     private static final Duration BETWEEN_VOLLEYS = Duration.ofMillis(5);

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.tallystick.adversary.Fault;
-import org.tallystick.adversary.lies.Liar;
-import org.tallystick.adversary.lies.RogueApp;
+import org.tallystick.adversary.lies.LyingMember;
 import org.tallystick.adversary.lies.Spammer;
+import org.tallystick.adversary.lies.UnsignedApp;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Submission;
@@ -17,7 +17,7 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
@@ -27,7 +27,7 @@ import org.tallystick.transport.TransportException;
  * <p>Under {@link Fault#PARTIAL_TAGS} each slice has good tags for its leader and its home alone, so that its batch can
  * never find a quorum. The home is an honest member or the liar itself. Under {@link Fault#FORGE} no tag is good.
  */
-record RogueApps(Liar liar, SigningKey authority, Spammer spammer, FaultyPeerLinks links) implements Runnable {
+record RogueApps(LyingMember liar, SigningKey authority, Spammer spammer, FaultyPeerLinks links) implements Runnable {
     private static final Duration LIFE = Duration.ofSeconds(1);
     private static final Duration BETWEEN_VOLLEYS = Duration.ofMillis(10);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
@@ -48,7 +48,7 @@ record RogueApps(Liar liar, SigningKey authority, Spammer spammer, FaultyPeerLin
             if (isOn()) {
                 try (var transport = new Transport("rogue", 1)) {
                     while (isOn()) {
-                        live(new RogueApp(liar.seat(), authority), transport);
+                        live(new UnsignedApp(liar.seat(), authority), transport);
                     }
                 }
             }
@@ -60,13 +60,13 @@ record RogueApps(Liar liar, SigningKey authority, Spammer spammer, FaultyPeerLin
         return liar.switches().isOn(Fault.PARTIAL_TAGS) || liar.switches().isOn(Fault.FORGE);
     }
 
-    private void live(RogueApp app, Transport transport) {
+    private void live(UnsignedApp app, Transport transport) {
         var homes = new ArrayList<Connection>();
         for (int member = 0; member < liar.seat().size(); member++) {
             homes.add(transport.connect(
                     transport.nextLoop(),
                     app.identity(),
-                    new Peer.Node(liar.seat().groupId(), member),
+                    new RemoteIdentity.Node(liar.seat().groupId(), member),
                     liar.seat().group().nodes().get(member).clientAddress(),
                     0,
                     LinkLimits.CLIENT,
@@ -84,7 +84,7 @@ record RogueApps(Liar liar, SigningKey authority, Spammer spammer, FaultyPeerLin
         homes.forEach(Connection::close);
     }
 
-    private void sendWithPartialTags(RogueApp app, List<Connection> homes) {
+    private void sendWithPartialTags(UnsignedApp app, List<Connection> homes) {
         Spammer.Target target = spammer.anyTarget();
         if (target == null || target.leader() == liar.member()) {
             return;
@@ -99,7 +99,7 @@ record RogueApps(Liar liar, SigningKey authority, Spammer spammer, FaultyPeerLin
         liar.switches().fire(Fault.PARTIAL_TAGS, 1);
     }
 
-    private void sendForgeries(RogueApp app, List<Connection> homes) {
+    private void sendForgeries(UnsignedApp app, List<Connection> homes) {
         Spammer.Target target = spammer.anyTarget();
         if (target == null) {
             return;

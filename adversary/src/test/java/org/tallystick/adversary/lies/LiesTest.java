@@ -14,7 +14,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.adversary.Fault;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -50,19 +50,19 @@ class LiesTest {
 
     @Test
     void everyForgedRangeDecodesAndFailsVerification() throws Exception {
-        var cast = new Cast(folder);
-        var forger = new Forger(cast.liar(1, Fault.TAMPER));
-        Batch first = cast.firstBatch(3);
-        ChainHead genesis = ChainHead.genesis(cast.roster.exchange(), 3);
+        var testMembers = new TestMembers(folder);
+        var proofForger = new ProofForger(testMembers.liar(1, Fault.TAMPER));
+        Batch first = testMembers.firstBatch(3);
+        ChainHead genesis = ChainHead.genesis(testMembers.roster.exchange(), 3);
 
-        for (List<Batch> batches : List.of(List.of(first), List.of(first, cast.batchAfter(first.head())))) {
-            CertifiedRange truth = cast.certified(batches);
-            cast.verifier().verifyAfter(genesis, truth);
-            for (Forger.Edit edit : Forger.Edit.values()) {
-                for (Forger.Cover cover : Forger.Cover.values()) {
-                    CertifiedRange forged =
-                            ByteReader.decode(forger.forge(truth, edit, cover).encode(), CertifiedRange::read);
-                    assertThatThrownBy(() -> cast.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
+        for (List<Batch> batches : List.of(List.of(first), List.of(first, testMembers.batchAfter(first.head())))) {
+            CertifiedRange truth = testMembers.certified(batches);
+            testMembers.verifier().verifyAfter(genesis, truth);
+            for (ProofForger.Edit edit : ProofForger.Edit.values()) {
+                for (ProofForger.Cover cover : ProofForger.Cover.values()) {
+                    CertifiedRange forged = ByteReader.decode(
+                            proofForger.forge(truth, edit, cover).encode(), CertifiedRange::read);
+                    assertThatThrownBy(() -> testMembers.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
                             .isInstanceOf(InvalidProofException.class);
                 }
             }
@@ -71,39 +71,44 @@ class LiesTest {
 
     @Test
     void aLiarsOnlyCertificateHasNoFlawButTheNumberOfItsSigners() throws Exception {
-        var cast = new Cast(folder);
-        CertifiedRange truth = cast.certified(List.of(cast.firstBatch(3)));
+        var testMembers = new TestMembers(folder);
+        CertifiedRange truth = testMembers.certified(List.of(testMembers.firstBatch(3)));
 
-        CertifiedRange forged =
-                new Forger(cast.liar(1, Fault.TAMPER)).forge(truth, Forger.Edit.ALTER_RECORD, Forger.Cover.LIARS_ONLY);
+        CertifiedRange forged = new ProofForger(testMembers.liar(1, Fault.TAMPER))
+                .forge(truth, ProofForger.Edit.ALTER_RECORD, ProofForger.Cover.LIARS_ONLY);
 
-        assertThatThrownBy(() -> cast.verifier().verify(forged)).hasMessageContaining("too few");
+        assertThatThrownBy(() -> testMembers.verifier().verify(forged)).hasMessageContaining("too few");
         assertThat(forged.certificate().votes()).extracting(SignedVote::signer).containsExactly(1, 6);
         var bundle = new Bundle(List.of(Leaf.of(0, forged.last())));
         for (SignedVote vote : forged.certificate().votes()) {
-            cast.verifier().verifyEndorsement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.endorsement());
+            testMembers
+                    .verifier()
+                    .verifyEndorsement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.endorsement());
         }
     }
 
     @RepeatedTest(20)
     void everyFalseTrimDecodesAndFailsVerification() throws Exception {
-        var cast = new Cast(folder);
-        Liar liar = cast.liar(1, Fault.TAMPER);
-        var trims = new TrimForger(liar);
-        Verifier verifier = cast.verifier();
-        Batch records = cast.firstBatch(3);
-        LogStart start = cast.trimmedThrough(records);
+        var testMembers = new TestMembers(folder);
+        LyingMember lyingMember = testMembers.liar(1, Fault.TAMPER);
+        var trims = new TrimForger(lyingMember);
+        Verifier verifier = testMembers.verifier();
+        Batch records = testMembers.firstBatch(3);
+        LogStart start = testMembers.trimmedThrough(records);
         verifier.verify(start);
-        CertifiedRange sealed = cast.certified(
+        CertifiedRange sealed = testMembers.certified(
                 List.of(new Batch(start.trim().batch().header(), start.trim().checkpoint())));
 
         assertRejected(
-                trims.trimThrough(cast.certified(List.of(records))), CertifiedCheckpoint::read, verifier::verify);
+                trims.trimThrough(testMembers.certified(List.of(records))),
+                CertifiedCheckpoint::read,
+                verifier::verify);
         assertRejected(trims.forge(start.trim()), CertifiedCheckpoint::read, verifier::verify);
         assertRejected(trims.forge(start), LogStart::read, verifier::verify);
-        assertRejected(trims.inventStartBefore(cast.batchAfter(records.head())), LogStart::read, verifier::verify);
+        assertRejected(
+                trims.inventStartBefore(testMembers.batchAfter(records.head())), LogStart::read, verifier::verify);
         assertRejected(trims.inventExpiry(records.slices().getFirst().header()), SequenceProof::read, verifier::verify);
-        assertRejected(new Forger(liar).forge(sealed), CertifiedRange::read, verifier::verify);
+        assertRejected(new ProofForger(lyingMember).forge(sealed), CertifiedRange::read, verifier::verify);
     }
 
     private interface Check<T> {
@@ -117,10 +122,10 @@ class LiesTest {
 
     @Test
     void twoLiarsBackTheSameValidRivalBeforeTheSameMembers() throws Exception {
-        var cast = new Cast(folder);
-        var leader = new Equivocator(cast.liar(1, Fault.EQUIVOCATE));
-        var accomplice = new Equivocator(cast.liar(6, Fault.EQUIVOCATE));
-        Proposal truth = cast.proposal(cast.firstBatch(LED_BY_MEMBER_1));
+        var testMembers = new TestMembers(folder);
+        var leader = new Equivocator(testMembers.liar(1, Fault.EQUIVOCATE));
+        var accomplice = new Equivocator(testMembers.liar(6, Fault.EQUIVOCATE));
+        Proposal truth = testMembers.proposal(testMembers.firstBatch(LED_BY_MEMBER_1));
         var prepare = new Statement.Vote(Phase.PREPARE, truth.bundle().id(), LeafSet.ALL);
         accomplice.overhear(truth);
 
@@ -129,14 +134,15 @@ class LiesTest {
             Proposal told = leader.retell(peer, truth);
             Batch batch = told.entries().getFirst().batch();
             heard.add(batch.hash());
-            assertThat(cast.inspector(peer).inspect(1, told).admitted().get(0)).isTrue();
-            assertThat(ChainHead.genesis(cast.roster.exchange(), LED_BY_MEMBER_1)
+            assertThat(testMembers.inspector(peer).inspect(1, told).admitted().get(0))
+                    .isTrue();
+            assertThat(ChainHead.genesis(testMembers.roster.exchange(), LED_BY_MEMBER_1)
                             .isFollowedBy(batch.header()))
                     .isTrue();
             for (Envelope votes : List.of(
-                    leader.retell(peer, cast.envelope(1, prepare)),
-                    accomplice.retell(peer, cast.envelope(6, prepare)))) {
-                cast.inspector(peer).inspect(votes.signer(), votes);
+                    leader.retell(peer, testMembers.envelope(1, prepare)),
+                    accomplice.retell(peer, testMembers.envelope(6, prepare)))) {
+                testMembers.inspector(peer).inspect(votes.signer(), votes);
                 assertThat(votes.statements())
                         .contains(
                                 new Statement.Vote(Phase.PREPARE, told.bundle().id(), LeafSet.ALL));
@@ -147,9 +153,9 @@ class LiesTest {
 
     @Test
     void spamHasWellSignedDemandsAndABadSignatureForEveryLane() throws Exception {
-        var cast = new Cast(folder);
-        var spammer = new Spammer(cast.liar(1, Fault.SPAM));
-        spammer.overhear(cast.proposal(cast.firstBatch(3)));
+        var testMembers = new TestMembers(folder);
+        var spammer = new Spammer(testMembers.liar(1, Fault.SPAM));
+        spammer.overhear(testMembers.proposal(testMembers.firstBatch(3)));
 
         var accepted = new ArrayList<PeerMessage>();
         var rejectedOn = EnumSet.noneOf(Lane.class);
@@ -157,12 +163,12 @@ class LiesTest {
         flood.addAll(spammer.badlySigned());
         for (PeerMessage message : flood) {
             try {
-                Inspected inspected =
-                        cast.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
+                InspectedMessage inspectedMessage =
+                        testMembers.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
                 // An honest peer too can pass on a bad slice, so only the slice is rejected.
-                if (!inspected.doubts().isEmpty()
-                        && inspected.slices().isEmpty()
-                        && inspected.admitted().isEmpty()) {
+                if (!inspectedMessage.doubts().isEmpty()
+                        && inspectedMessage.slices().isEmpty()
+                        && inspectedMessage.admitted().isEmpty()) {
                     rejectedOn.add(message.lane());
                 } else {
                     accepted.add(message);
@@ -176,21 +182,21 @@ class LiesTest {
         assertThat(accepted).hasAtLeastOneElementOfType(Rejoin.class);
         assertThat(((Envelope) accepted.getFirst()).statements())
                 .hasAtLeastOneElementOfType(Statement.AskView.class)
-                .hasAtLeastOneElementOfType(Statement.Report.class);
+                .hasAtLeastOneElementOfType(Statement.ViewChange.class);
     }
 
     @Test
     void aStaleMemberRepeatsWhatItLastShowed() throws Exception {
-        Liar liar = new Cast(folder).liar(1, Fault.SPAM);
-        var lies = new ClientLies(liar, _ -> {});
+        LyingMember lyingMember = new TestMembers(folder).liar(1, Fault.SPAM);
+        var lies = new ConnectionLies(lyingMember, _ -> {});
         var before = new ToClient.Heads(1, List.of(new PartitionHeight(3, 10)));
         assertThat(lies.onAnswer(before)).isEqualTo(before);
 
-        liar.switches().set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
+        lyingMember.switches().set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
 
         assertThat(lies.onAnswer(new ToClient.Heads(1, List.of(new PartitionHeight(3, 25)))))
                 .isEqualTo(before);
         assertThat(lies.onAnswer(new ToClient.Pong(2))).isEqualTo(new ToClient.Pong(2));
-        assertThat(liar.switches().fired(Fault.STALE)).isEqualTo(1);
+        assertThat(lyingMember.switches().fired(Fault.STALE)).isEqualTo(1);
     }
 }

@@ -8,14 +8,14 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** Writes the backlog, restarts a node on it, and has it read with a cold page cache and then a warm one. */
@@ -57,13 +57,13 @@ public final class BacklogBenchmark {
         long began = System.nanoTime();
         BacklogWriter.write(exchange, partitions, messages);
         double writeSeconds = (System.nanoTime() - began) / 1e9;
-        double diskMb = Machine.diskUsageMb(data);
-        double diskSpeed = Yardsticks.diskMbPerSecond(data);
-        double hashSpeed = Yardsticks.sha256MbPerSecond();
+        double diskMb = MachineSize.diskUsageMb(data);
+        double diskSpeed = MachineCeilings.diskMbPerSecond(data);
+        double hashSpeed = MachineCeilings.sha256MbPerSecond();
 
-        Yardsticks.evictFromPageCache(data);
+        MachineCeilings.evictFromPageCache(data);
         try (var local = new LocalExchange(
-                exchange, Launch.standard().withJvmOptions(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS")))) {
+                exchange, LaunchOptions.standard().withJvmOptions(MachineSize.optionsFrom("TALLY_NODE_JAVA_OPTS")))) {
             began = System.nanoTime();
             local.node(0).start();
             local.await(0, "ready", _ -> true);
@@ -74,7 +74,7 @@ public final class BacklogBenchmark {
             Footprint afterRestart = footprint(pid);
 
             System.err.println("Reading with a cold page cache");
-            Yardsticks.evictFromPageCache(data);
+            MachineCeilings.evictFromPageCache(data);
             BacklogReader.Pass cold = reader.read("cold", messages);
             System.err.println("Reading again");
             double cpuBefore = ProcessUsage.of(pid).orElseThrow().cpuSeconds();

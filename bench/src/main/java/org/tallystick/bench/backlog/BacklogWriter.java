@@ -9,9 +9,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.tallystick.bench.machine.Machine;
-import org.tallystick.bench.schedule.Message;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.schedule.Payload;
+import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
@@ -39,7 +39,7 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.storage.DataFolder;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.transport.config.KeyFile;
@@ -57,7 +57,7 @@ final class BacklogWriter {
     private static final int BATCHES_PER_BUNDLE = 36;
 
     private static final int BUNDLES_PER_SYNC = 28;
-    private static final int THREADS = Math.clamp(Machine.cores() / 4, 1, 6);
+    private static final int THREADS = Math.clamp(MachineSize.cores() / 4, 1, 6);
 
     private final Roster roster;
     private final Store store;
@@ -93,7 +93,7 @@ final class BacklogWriter {
     static void write(ExchangeFolder exchange, int partitions, long messages) {
         Consumer<String> notes = System.err::println;
         // This writes as fast as it can, which a store would take for overload and leave the sorting for later.
-        StoreOptions options = StoreOptions.DEFAULT.with(Keeping.NEVER);
+        StoreOptions options = StoreOptions.DEFAULT.with(KeepPolicy.NEVER);
         try (Store store = DataFolder.open(
                 exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), options, disk -> disk, notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
@@ -123,9 +123,10 @@ final class BacklogWriter {
                 for (int i = 0; i < BATCHES_PER_BUNDLE && done < messages; i++) {
                     int partition = partitions[random.nextInt(partitions.length)];
                     if (!bundle.containsKey(partition)) {
-                        var message = new Message(partitions[0], (int) done++, 0, partition, MESSAGE_BYTES, -1);
-                        var content =
-                                new Content(null, Payload.of(0, message, 0).value(), List.of(), null);
+                        var plannedMessage =
+                                new PlannedMessage(partitions[0], (int) done++, 0, partition, MESSAGE_BYTES, -1);
+                        var content = new Content(
+                                null, Payload.of(0, plannedMessage, 0).value(), List.of(), null);
                         int publisher = random.nextInt(PUBLISHERS_PER_PARTITION);
                         bundle.put(partition, batch(partition, publisher, content.encode(Compression.NONE)));
                     }

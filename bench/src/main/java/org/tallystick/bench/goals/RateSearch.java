@@ -9,7 +9,7 @@ import java.util.stream.DoubleStream;
  *
  * @param runs all of the goal's, on every side
  */
-record RateSearch(Side side, List<Line> runs) {
+record RateSearch(Side side, List<RunLine> runs) {
     static final double P99_MS = 100;
     /** Kafka may be as slow as the workload's timeout allows, so long as it does not keep falling behind. */
     private static final double KAFKA_P99_MS = 30_000;
@@ -18,7 +18,7 @@ record RateSearch(Side side, List<Line> runs) {
     /** Scales closer than this are within the noise, so the lower is repeated instead. */
     private static final double FINEST_STEP = 1.15;
 
-    boolean held(Line run) {
+    boolean held(RunLine run) {
         boolean isWhole = run.get("failed") + run.get("undelivered") + run.get("violations") + run.get("problems") == 0;
         return isWhole
                 && (side == Side.KAFKA_FSYNC
@@ -27,14 +27,14 @@ record RateSearch(Side side, List<Line> runs) {
     }
 
     private boolean isHeld(double scale) {
-        List<Line> atScale =
+        List<RunLine> atScale =
                 own().stream().filter(run -> run.get("scale") == scale).toList();
         return side == Side.KAFKA_FSYNC
                 ? atScale.stream().anyMatch(this::held)
                 : atScale.stream().allMatch(this::held);
     }
 
-    private List<Line> own() {
+    private List<RunLine> own() {
         return runs.stream().filter(run -> run.side() == side).toList();
     }
 
@@ -60,13 +60,13 @@ record RateSearch(Side side, List<Line> runs) {
         if (high == 0) {
             return 2 * low;
         }
-        return high / low < FINEST_STEP ? low : Double.parseDouble(Line.format(Math.sqrt(low * high), 2));
+        return high / low < FINEST_STEP ? low : Double.parseDouble(RunLine.format(Math.sqrt(low * high), 2));
     }
 
     /** What our highest rate must reach. */
-    static List<Limit> limits() {
+    static List<GoalLimit> limits() {
         return List.of(
-                new Limit(
+                new GoalLimit(
                         "rate",
                         false,
                         runs -> 20 * new RateSearch(Side.KAFKA_FSYNC, runs).highestRate(),
@@ -75,8 +75,8 @@ record RateSearch(Side side, List<Line> runs) {
                 halfOfTheDisks("overwriting"));
     }
 
-    private static Limit halfOfTheDisks(String way) {
-        return new Limit(
+    private static GoalLimit halfOfTheDisks(String way) {
+        return new GoalLimit(
                 "rate",
                 false,
                 runs -> runs.stream()

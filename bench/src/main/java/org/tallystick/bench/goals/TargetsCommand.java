@@ -88,7 +88,7 @@ public final class TargetsCommand {
 
     /** The side with the fewest lines. Rivals go first, so that ours can be judged against them at once. */
     private Optional<Side> nextSide(Goal goal, How how) throws IOException {
-        List<Line> runs = goal.runsAmong(Line.readAll(data));
+        List<RunLine> runs = goal.runsAmong(RunLine.readAll(data));
         var sides = new ArrayList<>(goal.rivals());
         if (how.old != null) {
             sides.add(Side.OLD);
@@ -99,7 +99,7 @@ public final class TargetsCommand {
                 .min(Comparator.comparingLong(side -> count(runs, side)));
     }
 
-    private static long count(List<Line> runs, Side side) {
+    private static long count(List<RunLine> runs, Side side) {
         return runs.stream().filter(run -> run.side() == side).count();
     }
 
@@ -108,12 +108,12 @@ public final class TargetsCommand {
         if (checkout == null) {
             throw new IllegalArgumentException("Say where the older checkout is, with --against DIR.");
         }
-        var runs = new ArrayList<>(goal.runsAmong(Line.readAll(data)));
+        var runs = new ArrayList<>(goal.runsAmong(RunLine.readAll(data)));
         var options = new LinkedHashMap<String, String>();
         if (how.scale != null) {
             options.put("--scale", how.scale);
         } else if (goal.name().equals(Goal.RATE)) {
-            options.put("--scale", Line.format(new RateSearch(side, runs).nextScale(), 4));
+            options.put("--scale", RunLine.format(new RateSearch(side, runs).nextScale(), 4));
         }
         if (how.keep) {
             options.put("--keep", "");
@@ -121,18 +121,18 @@ public final class TargetsCommand {
         Path out = (how.out == null ? root.resolve("target/targets") : how.out.toAbsolutePath())
                 .resolve("%s-%s-%d".formatted(goal.name(), side.label, count(runs, side) + 1));
         System.err.println("Running into " + out);
-        Line line = new Attempt(goal, side, root, checkout.toAbsolutePath(), options, out).run();
-        runs.add(line);
+        RunLine runLine = new GoalRun(goal, side, root, checkout.toAbsolutePath(), options, out).run();
+        runs.add(runLine);
         Files.createDirectories(data.toAbsolutePath().getParent());
-        Files.writeString(data, line.text() + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.writeString(data, runLine.text() + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         boolean isJudged = side == Side.OURS || side == Side.OLD;
-        System.out.println(line.text() + (isJudged ? " # " + goal.verdict(line, runs) : ""));
+        System.out.println(runLine.text() + (isJudged ? " # " + goal.verdict(runLine, runs) : ""));
     }
 
     @Command(name = "plot", description = "Rewrites the tables and plots of docs/performance.md from the lines.")
     void plot() throws IOException {
-        List<Line> lines = Line.readAll(data);
-        lines.forEach(line -> Goal.named(line.goal()));
-        new Page(lines).writeInto(root.resolve("docs/performance.md"));
+        List<RunLine> lines = RunLine.readAll(data);
+        lines.forEach(runLine -> Goal.named(runLine.goal()));
+        new ResultsPage(lines).writeInto(root.resolve("docs/performance.md"));
     }
 }

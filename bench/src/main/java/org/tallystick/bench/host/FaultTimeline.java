@@ -9,10 +9,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import org.tallystick.adversary.Fault;
-import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.RunClock;
-import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.FaultSpec;
 
 /** Applies each fault at its time. Each has a thread of its own, so one that is slow to begin or end delays no other. */
@@ -22,16 +22,16 @@ final class FaultTimeline {
 
     private static final long POLL_MICROS = 100_000;
 
-    private final Layout layout;
-    private final Nodes nodes;
+    private final RunLayout runLayout;
+    private final BenchNodes benchNodes;
     private final RunClock clock;
     private final List<Future<Optional<HostResult.FaultRecord>>> running = new ArrayList<>();
 
-    FaultTimeline(Layout layout, Nodes nodes, RunClock clock, ExecutorService threads) {
-        this.layout = layout;
-        this.nodes = nodes;
+    FaultTimeline(RunLayout runLayout, BenchNodes benchNodes, RunClock clock, ExecutorService threads) {
+        this.runLayout = runLayout;
+        this.benchNodes = benchNodes;
         this.clock = clock;
-        for (FaultSpec fault : layout.workload().faults()) {
+        for (FaultSpec fault : runLayout.workload().faults()) {
             running.add(threads.submit(() -> apply(fault)));
         }
     }
@@ -45,27 +45,29 @@ final class FaultTimeline {
         if (!waitUntil(fault.during().fromMicros())) {
             return Optional.empty();
         }
-        nodes.begin(fault);
+        benchNodes.begin(fault);
         System.err.printf(
                 "%.1f s: %s %s begins%n", clock.micros() / 1e6, fault.action().label(), fault.members());
-        while (!nodes.hasTakenHold(fault) && clock.micros() < fault.during().toMicros() && !clock.isOver()) {
+        while (!benchNodes.hasTakenHold(fault)
+                && clock.micros() < fault.during().toMicros()
+                && !clock.isOver()) {
             Thread.sleep(2);
         }
         long from = System.currentTimeMillis();
         // A fault that outlasts the run is lifted at its end, so that the log can be read back.
         waitUntil(fault.during().toMicros());
         long to = System.currentTimeMillis();
-        nodes.end(fault);
+        benchNodes.end(fault);
         System.err.printf(
                 "%.1f s: %s %s ends%n", clock.micros() / 1e6, fault.action().label(), fault.members());
-        int[] after = fault.action() == Fault.SPAM ? nodes.leaders(layout.topics()) : new int[0];
+        int[] after = fault.action() == Fault.SPAM ? benchNodes.leaders(runLayout.topics()) : new int[0];
         return Optional.of(
-                new HostResult.FaultRecord(fault.index(), nodes.fired(fault), from, to, leaders.join(), after));
+                new HostResult.FaultRecord(fault.index(), benchNodes.fired(fault), from, to, leaders.join(), after));
     }
 
     private void lookUpLeaders(CompletableFuture<int[]> leaders) {
         try {
-            leaders.complete(nodes.leaders(layout.topics()));
+            leaders.complete(benchNodes.leaders(runLayout.topics()));
         } catch (InterruptedException | RuntimeException e) {
             leaders.completeExceptionally(e);
         }

@@ -5,30 +5,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.folder.HostResult;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 
 /** One member's use of the machine, second by second and across restarts. */
 final class MemberMeter {
-    private final Nodes nodes;
+    private final BenchNodes benchNodes;
     private final int member;
     private final List<HostResult.Second> seconds = new ArrayList<>();
     private volatile double diskMb;
     private long pid = -1;
     private double cpuSeconds;
     private double peakRssMb;
-    private Nodes.Counters counters = Nodes.Counters.NONE;
+    private BenchNodes.Counters counters = BenchNodes.Counters.NONE;
 
-    MemberMeter(Nodes nodes, int member) {
-        this.nodes = nodes;
+    MemberMeter(BenchNodes benchNodes, int member) {
+        this.benchNodes = benchNodes;
         this.member = member;
     }
 
     /** May run on another thread than the rest. */
     void measureDisk() throws IOException, InterruptedException {
-        diskMb = Machine.diskUsageMb(nodes.dataFolder(member));
+        diskMb = MachineSize.diskUsageMb(benchNodes.dataFolder(member));
     }
 
     /** Leaves out what was used before the run. */
@@ -43,7 +43,7 @@ final class MemberMeter {
     private HostResult.Second sample() {
         double cpu = 0;
         double rss = 0;
-        OptionalLong running = nodes.pid(member);
+        OptionalLong running = benchNodes.pid(member);
         Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
         if (usage.isPresent()) {
             cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
@@ -52,9 +52,9 @@ final class MemberMeter {
             cpuSeconds = usage.get().cpuSeconds();
             peakRssMb = Math.max(peakRssMb, usage.get().peakRssMb());
         }
-        Nodes.Counters before = counters;
-        counters = nodes.counters(member);
-        Nodes.Counters rise = counters.combine(before, Math::subtractExact);
+        BenchNodes.Counters before = counters;
+        counters = benchNodes.counters(member);
+        BenchNodes.Counters rise = counters.combine(before, Math::subtractExact);
         return new HostResult.Second(
                 cpu, rss, diskMb, rise.bytesSent(), rise.leaderChanges(), rise.signatureChecks(), rise.signings());
     }

@@ -2,31 +2,31 @@ package org.tallystick.bench.load;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.SubscriberGroup;
 
 /** Takes one subscriber offline, or stalls it, at its group's times. Intervals may overlap. */
-final class Absences extends Driver.Task {
+final class Absences extends PublisherDriver.Task {
     private final SubscriberGroup group;
-    private final Subscriber subscriber;
+    private final BenchSubscriber benchSubscriber;
     private boolean offline;
     private boolean stalled;
 
-    Absences(SubscriberGroup group, Subscriber subscriber) {
+    Absences(SubscriberGroup group, BenchSubscriber benchSubscriber) {
         this.group = group;
-        this.subscriber = subscriber;
+        this.benchSubscriber = benchSubscriber;
     }
 
     @Override
     long run(long nowMicros) {
         if (stalled != covers(group.stalled(), nowMicros)) {
             stalled = !stalled;
-            subscriber.setStalled(stalled);
+            benchSubscriber.setStalled(stalled);
         }
         if (offline != covers(group.offline(), nowMicros)) {
             offline = !offline;
-            subscriber.setOffline(offline);
+            benchSubscriber.setOffline(offline);
         }
         return group.absences().stream()
                 .flatMapToLong(interval -> LongStream.of(interval.fromMicros(), interval.toMicros()))

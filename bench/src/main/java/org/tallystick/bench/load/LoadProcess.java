@@ -12,10 +12,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Publisher;
-import org.tallystick.bench.broker.Subscriber;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchPublisher;
+import org.tallystick.bench.broker.BenchSubscriber;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.Latencies;
 import org.tallystick.bench.folder.LoadResult;
@@ -23,8 +23,8 @@ import org.tallystick.bench.folder.LoadStatus;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
-import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.StreamPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.SubscriberGroup;
@@ -40,52 +40,56 @@ public final class LoadProcess {
     private static final long STATUS_MICROS = 250_000;
 
     private final RunFolder folder;
-    private final Target target;
+    private final BenchTarget benchTarget;
     private final int process;
     private final Plan plan;
-    private final Layout layout;
-    private final Share share;
+    private final RunLayout runLayout;
+    private final LoadShare loadShare;
     private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
     private final AtomicInteger connected = new AtomicInteger();
-    private final List<Driver> drivers = new ArrayList<>();
+    private final List<PublisherDriver> drivers = new ArrayList<>();
 
-    public LoadProcess(RunFolder folder, Target target, int process) throws IOException {
+    public LoadProcess(RunFolder folder, BenchTarget benchTarget, int process) throws IOException {
         this.folder = folder;
-        this.target = target;
+        this.benchTarget = benchTarget;
         this.process = process;
         plan = folder.plan();
         if (process < 0 || process >= plan.loadProcesses()) {
             throw new IllegalArgumentException(
                     "This run's load processes are numbered from 0 to %d.".formatted(plan.loadProcesses() - 1));
         }
-        layout = new Layout(plan.workload());
-        share = Share.of(layout, plan.cohorts(), process);
+        runLayout = new RunLayout(plan.workload());
+        loadShare = LoadShare.of(runLayout, plan.cohorts(), process);
     }
 
     /** @param threads how many the clients share for their network work */
     public void run(int threads) throws IOException, InterruptedException {
-        var options = new Clients.Options(layout.topics(), plan.shareVerification(), threads, PUBLISHER_BUFFER_BYTES);
+        var options =
+                new BenchClients.Options(runLayout.topics(), plan.shareVerification(), threads, PUBLISHER_BUFFER_BYTES);
         LoadResult result;
         // The record closes first: what the libraries say while they shut down is not part of the run.
-        try (Clients clients = target.openClients(folder.exchange(), options);
-                var seen = new Observations(folder, process, layout.partitionCount())) {
+        try (BenchClients benchClients = benchTarget.openClients(folder.exchange(), options);
+                var seen = new Observations(folder, process, runLayout.partitionCount())) {
             var started = new CompletableFuture<RunClock>();
-            List<Subscriber> subscribers = connectAll(
-                    share.subscribers(),
-                    each -> clients.subscriber(
-                            each.identity(), each.from(), each.to(), new Reading(layout, each, seen, started)),
+            List<BenchSubscriber> subscribers = connectAll(
+                    loadShare.subscribers(),
+                    each -> benchClients.subscriber(
+                            each.identity(),
+                            each.from(),
+                            each.to(),
+                            new SubscriberLoad(runLayout, each, seen, started)),
                     seen);
-            List<Publisher> publishers = connectAll(
-                    share.publishers(),
-                    each -> clients.publisher(
-                            each.identity(), each.topic(), layout.busiestPartitionBytesPerSecond(each)),
+            List<BenchPublisher> publishers = connectAll(
+                    loadShare.publishers(),
+                    each -> benchClients.publisher(
+                            each.identity(), each.topic(), runLayout.busiestPartitionBytesPerSecond(each)),
                     seen);
             // Connecting leaves much garbage, and much that will live long. Better to sort that out before the start.
             System.gc();
-            writeStatus(share.size(), seen);
-            System.err.printf("ready: %,d clients are connected%n", share.size());
+            writeStatus(loadShare.size(), seen);
+            System.err.printf("ready: %,d clients are connected%n", loadShare.size());
 
-            RunClock clock = RunClock.await(folder, layout.workload());
+            RunClock clock = RunClock.await(folder, runLayout.workload());
             started.complete(clock);
             assignDrivers(clock, seen, publishers, subscribers);
             result = drive(clock, seen);
@@ -106,7 +110,7 @@ public final class LoadProcess {
                     connecting.release();
                 }));
                 if (clients.size() % 200 == 0) {
-                    writeStatus(Math.min(connected.get(), share.size() - 1), seen);
+                    writeStatus(Math.min(connected.get(), loadShare.size() - 1), seen);
                 }
             }
             var ready = new ArrayList<C>();
@@ -117,35 +121,37 @@ public final class LoadProcess {
         } catch (ExecutionException | TimeoutException e) {
             throw new IOException(
                     "Not all %,d clients could connect (%s). Check that the nodes run and the topics exist."
-                            .formatted(share.size(), e),
+                            .formatted(loadShare.size(), e),
                     e);
         }
     }
 
     private void assignDrivers(
-            RunClock clock, Observations seen, List<Publisher> publishers, List<Subscriber> subscribers) {
-        double rate =
-                share.publishers().stream().mapToDouble(PublisherPlan::peakRate).sum();
-        int count = Math.clamp((long) Math.ceil(rate / target.offersPerThreadSecond()), 1, MAX_DRIVERS);
-        double messages = layout.streams().stream()
+            RunClock clock, Observations seen, List<BenchPublisher> publishers, List<BenchSubscriber> subscribers) {
+        double rate = loadShare.publishers().stream()
+                .mapToDouble(PublisherPlan::peakRate)
+                .sum();
+        int count = Math.clamp((long) Math.ceil(rate / benchTarget.offersPerThreadSecond()), 1, MAX_DRIVERS);
+        double messages = runLayout.streams().stream()
                 .mapToDouble(StreamPlan::expectedMessages)
                 .sum();
         int receiptInterval = (int) (messages / RECEIPTS_PER_RUN) + 1;
         long memory = Runtime.getRuntime().maxMemory() / 4 / count;
         for (int i = 0; i < count; i++) {
-            drivers.add(new Driver(layout.workload(), clock, seen, receiptInterval, target.canResend(), memory));
+            drivers.add(new PublisherDriver(
+                    runLayout.workload(), clock, seen, receiptInterval, benchTarget.canResend(), memory));
         }
         for (int i = 0; i < publishers.size(); i++) {
-            PublisherPlan each = share.publishers().get(i);
-            new Publishing(drivers.get(i % count), each, layout.scheduleOf(each), publishers.get(i)).start();
+            PublisherPlan each = loadShare.publishers().get(i);
+            new PublisherLoad(drivers.get(i % count), each, runLayout.scheduleOf(each), publishers.get(i)).start();
         }
         // A thread of their own, so that a thousand subscribers returning at once do not make publishers late.
-        var attendant = new Driver(layout.workload(), clock, seen, receiptInterval, false, 0);
-        if (!share.subscribers().stream().allMatch(SubscriberPlan::isLive)) {
+        var attendant = new PublisherDriver(runLayout.workload(), clock, seen, receiptInterval, false, 0);
+        if (!loadShare.subscribers().stream().allMatch(SubscriberPlan::isLive)) {
             drivers.add(attendant);
         }
         for (int i = 0; i < subscribers.size(); i++) {
-            SubscriberGroup group = share.subscribers().get(i).group();
+            SubscriberGroup group = loadShare.subscribers().get(i).group();
             if (!group.isLive()) {
                 attendant.schedule(new Absences(group, subscribers.get(i)), 0);
             }
@@ -154,9 +160,10 @@ public final class LoadProcess {
 
     private LoadResult drive(RunClock clock, Observations seen) throws IOException, InterruptedException {
         var running = new ArrayList<CompletableFuture<Void>>();
-        for (Driver driver : drivers) {
+        for (PublisherDriver publisherDriver : drivers) {
             running.add(CompletableFuture.runAsync(
-                    driver, task -> Thread.ofPlatform().name("driver").daemon().start(task)));
+                    publisherDriver,
+                    task -> Thread.ofPlatform().name("driver").daemon().start(task)));
         }
         var usage = new OwnUsage();
         var seconds = new ArrayList<LoadResult.Second>();
@@ -181,7 +188,7 @@ public final class LoadProcess {
     private void exchangeFiles(RunClock clock, Observations seen) {
         try {
             clock.readSignals();
-            writeStatus(share.size(), seen);
+            writeStatus(loadShare.size(), seen);
         } catch (IOException e) {
             seen.error(
                     "load process " + process + " (if it is out of files, raise their limit or --load-processes)", e);
@@ -192,7 +199,8 @@ public final class LoadProcess {
         return IntStream.range(0, drivers.getFirst().lateness().size())
                 .mapToObj(second -> {
                     var merged = new Latencies();
-                    drivers.forEach(driver -> merged.add(driver.lateness().get(second)));
+                    drivers.forEach(publisherDriver ->
+                            merged.add(publisherDriver.lateness().get(second)));
                     return merged.encodeFinite();
                 })
                 .toList();
@@ -200,12 +208,12 @@ public final class LoadProcess {
 
     private void writeStatus(int connectedClients, Observations seen) throws IOException {
         // Read before the counts, so that they are final if this is true.
-        boolean published = !drivers.isEmpty() && drivers.stream().allMatch(Driver::isFinished);
+        boolean published = !drivers.isEmpty() && drivers.stream().allMatch(PublisherDriver::isFinished);
         Json.write(
                 folder.loadStatusFile(process),
                 new LoadStatus(
                         connectedClients,
-                        share.size(),
+                        loadShare.size(),
                         seen.acknowledged.sum(),
                         seen.dropped.sum(),
                         seen.owed.sum(),

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Subscriber;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchSubscriber;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RunFolder;
 import org.tallystick.bench.machine.Tasks;
-import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.checker.history.Recorder;
 
 /** Reads the whole log from one member alone, into the history. The checker compares it with what clients saw. */
@@ -25,12 +25,12 @@ public final class ReadBack {
      *
      * @return those that did not serve all that clients saw, which the checker will count as a loss
      */
-    public static List<Integer> fromEach(RunFolder folder, Target target, List<Integer> members, int threads)
+    public static List<Integer> fromEach(RunFolder folder, BenchTarget benchTarget, List<Integer> members, int threads)
             throws IOException, InterruptedException {
         try (ExecutorService readers = Executors.newCachedThreadPool()) {
             List<Future<Boolean>> readings = members.stream()
-                    .map(member ->
-                            readers.submit(() -> run(folder, target, member, Math.ceilDiv(threads, members.size()))))
+                    .map(member -> readers.submit(
+                            () -> run(folder, benchTarget, member, Math.ceilDiv(threads, members.size()))))
                     .toList();
             var incomplete = new ArrayList<Integer>();
             for (int i = 0; i < members.size(); i++) {
@@ -42,22 +42,22 @@ public final class ReadBack {
         }
     }
 
-    private static boolean run(RunFolder folder, Target target, int member, int threads)
+    private static boolean run(RunFolder folder, BenchTarget benchTarget, int member, int threads)
             throws IOException, InterruptedException {
-        var layout = new Layout(folder.plan().workload());
-        var ends = new long[layout.partitionCount()];
+        var runLayout = new RunLayout(folder.plan().workload());
+        var ends = new long[runLayout.partitionCount()];
         for (LoadResult load : folder.loadResults()) {
             Arrays.setAll(ends, partition -> Math.max(ends[partition], load.ends()[partition]));
         }
-        var options = new Clients.Options(layout.topics(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
-        try (Clients clients = target.openClients(folder.exchange(), options);
+        var options = new BenchClients.Options(runLayout.topics(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
+        try (BenchClients benchClients = benchTarget.openClients(folder.exchange(), options);
                 Recorder history = Recorder.create(folder.results(), "read-back-" + member)) {
-            return clients.readBack(member, ends, new Subscriber.Listener() {
+            return benchClients.readBack(member, ends, new BenchSubscriber.Listener() {
                 @Override
-                public void delivered(Subscriber.Delivery delivery) {
+                public void delivered(BenchSubscriber.Delivery delivery) {
                     history.readBack(
                             member,
-                            Reading.recorded(delivery),
+                            SubscriberLoad.recorded(delivery),
                             delivery.offset(),
                             Observations.fingerprint(delivery.chainHash()));
                 }

@@ -19,7 +19,7 @@ final class Chart {
     private static final int LABEL_HEIGHT = 14;
     private static final int COLOURS = 7;
 
-    private final Report report;
+    private final RunReport runReport;
     private final String title;
     private final boolean isLatency;
     private final List<Line> lines = new ArrayList<>();
@@ -28,19 +28,19 @@ final class Chart {
     private double low;
     private double high;
 
-    private Chart(Report report, String title, boolean isLatency) {
-        this.report = report;
+    private Chart(RunReport runReport, String title, boolean isLatency) {
+        this.runReport = runReport;
         this.title = title;
         this.isLatency = isLatency;
     }
 
-    static Chart linear(Report report, String title) {
-        return new Chart(report, title, false);
+    static Chart linear(RunReport runReport, String title) {
+        return new Chart(runReport, title, false);
     }
 
     /** Milliseconds on a logarithmic scale. Infinite values are drawn as crosses along the top. */
-    static Chart latency(Report report, String title) {
-        return new Chart(report, title, true);
+    static Chart latency(RunReport runReport, String title) {
+        return new Chart(runReport, title, true);
     }
 
     Chart line(String label, DoubleStream values) {
@@ -60,9 +60,9 @@ final class Chart {
             add("<span>&#215; infinite</span>");
         }
         add("</figcaption><svg viewBox='0 0 %d %d' role='img'>", WIDTH, top + PLOT_HEIGHT + 24);
-        band("warmup", 0, report.run().warmup(), "warm-up", 0);
+        band("warmup", 0, runReport.run().warmup(), "warm-up", 0);
         for (int i = 0; i < rows.length; i++) {
-            Report.FaultReport fault = report.faults().get(i);
+            RunReport.FaultReport fault = runReport.faults().get(i);
             band("fault", fault.at(), fault.at() + fault.duration(), label(fault), rows[i]);
         }
         axes(levels);
@@ -105,16 +105,16 @@ final class Chart {
         return power * (least <= power ? 1 : least <= 2 * power ? 2 : least <= 5 * power ? 5 : 10);
     }
 
-    private static String label(Report.FaultReport fault) {
+    private static String label(RunReport.FaultReport fault) {
         return fault.action() + " " + Formats.members(fault.members());
     }
 
     /** Puts each fault's label in the lowest row where it covers no other. */
     private int[] faultLabelRows() {
-        List<Report.FaultReport> faults = report.faults();
+        List<RunReport.FaultReport> faults = runReport.faults();
         var rows = new int[faults.size()];
         var rowEnds = new double[faults.size() + 1];
-        rowEnds[0] = report.run().warmup() > 0 ? LEFT + 56 : 0;
+        rowEnds[0] = runReport.run().warmup() > 0 ? LEFT + 56 : 0;
         IntStream.range(0, faults.size())
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> faults.get(index).at()))
@@ -129,7 +129,7 @@ final class Chart {
     }
 
     private void band(String kind, double from, double to, String label, int row) {
-        if (to > 0 && from < report.run().endedAt()) {
+        if (to > 0 && from < runReport.run().endedAt()) {
             add(
                     "<rect class='%s' x='%.1f' y='%d' width='%.1f' height='%d'/>",
                     kind, x(from), top, Math.max(1, x(to) - x(from)), PLOT_HEIGHT);
@@ -144,8 +144,8 @@ final class Chart {
                     "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
                     LEFT - 8, y(level) + 4, isLatency ? Formats.millis(level) : Formats.number(level));
         }
-        int step = (int) roundStep(Math.max(1, report.run().endedAt() / 14));
-        for (int second = 0; second <= report.run().endedAt(); second += step) {
+        int step = (int) roundStep(Math.max(1, runReport.run().endedAt() / 14));
+        for (int second = 0; second <= runReport.run().endedAt(); second += step) {
             add("<text x='%.1f' y='%d' text-anchor='middle'>%d s</text>", x(second), top + PLOT_HEIGHT + 17, second);
         }
     }
@@ -165,7 +165,7 @@ final class Chart {
     }
 
     private double x(double seconds) {
-        return LEFT + (RIGHT - LEFT) * Math.min(1, seconds / report.run().endedAt());
+        return LEFT + (RIGHT - LEFT) * Math.min(1, seconds / runReport.run().endedAt());
     }
 
     private double y(double value) {

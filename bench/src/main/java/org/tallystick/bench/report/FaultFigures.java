@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Latencies;
-import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.Interval;
@@ -17,12 +17,12 @@ import org.tallystick.bench.workload.Workload;
  * The figures of one fault. A delivery is affected if a listed member led its partition when the fault began, or is the
  * home of its publisher or its subscriber.
  */
-final class FaultFigures implements Traffic {
+final class FaultFigures implements TrafficListener {
     private static final int MARGIN_SECONDS = 15;
     private static final int WINDOW_SECONDS = 5;
     private static final long SECOND = 1_000_000;
 
-    private final Layout layout;
+    private final RunLayout runLayout;
     private final FaultSpec fault;
     private final long fired;
     private final int[] leaders;
@@ -46,35 +46,35 @@ final class FaultFigures implements Traffic {
     private final long[][] firstDelivered;
 
     /** @param leaders by partition, who led it when the fault began; -1 where unknown */
-    FaultFigures(Layout layout, FaultSpec fault, long fired, int[] leaders, int @Nullable [] leadersAfter) {
-        this.layout = layout;
+    FaultFigures(RunLayout runLayout, FaultSpec fault, long fired, int[] leaders, int @Nullable [] leadersAfter) {
+        this.runLayout = runLayout;
         this.fault = fault;
         this.fired = fired;
         this.leaders = leaders;
         this.leadersAfter = leadersAfter;
         fault.members().forEach(member -> listed[member] = true);
         Interval during = fault.during();
-        warmupMicros = Workload.micros(layout.workload().warmup());
+        warmupMicros = Workload.micros(runLayout.workload().warmup());
         fromMicros = during.fromMicros();
         toMicros = during.toMicros();
-        double last = layout.workload().seconds();
+        double last = runLayout.workload().seconds();
         var shown =
                 new Interval(Math.max(0, during.from() - MARGIN_SECONDS), Math.min(last, during.to() + MARGIN_SECONDS));
         ledByListed = new Series(shown, during);
         ledByOthers = new Series(shown, during);
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
-        firstIntended = never(layout);
-        firstDelivered = never(layout);
+        firstIntended = never(runLayout);
+        firstDelivered = never(runLayout);
     }
 
     private static Latencies[] seconds(int count) {
         return Stream.generate(Latencies::new).limit(count).toArray(Latencies[]::new);
     }
 
-    private static long[][] never(Layout layout) {
-        var times = new long[layout.partitionCount()][];
+    private static long[][] never(RunLayout runLayout) {
+        var times = new long[runLayout.partitionCount()][];
         for (int partition = 0; partition < times.length; partition++) {
-            times[partition] = new long[layout.streamOf(partition).copies()];
+            times[partition] = new long[runLayout.streamOf(partition).copies()];
             Arrays.fill(times[partition], Long.MAX_VALUE);
         }
         return times;
@@ -86,7 +86,7 @@ final class FaultFigures implements Traffic {
             return;
         }
         series(partition).offered(publisher, partition, intendedMicros);
-        for (SubscriberPlan subscriber : layout.readersOf(partition)) {
+        for (SubscriberPlan subscriber : runLayout.readersOf(partition)) {
             Latencies samples = note(firstIntended, subscriber, partition, publisher.home(), intendedMicros, 0);
             if (samples != null) {
                 samples.expect(1);
@@ -191,9 +191,9 @@ final class FaultFigures implements Traffic {
         return worst;
     }
 
-    Report.FaultReport report() {
+    RunReport.FaultReport report() {
         Interval during = fault.during();
-        return new Report.FaultReport(
+        return new RunReport.FaultReport(
                 fault.action().label(),
                 during.from(),
                 during.to() - during.from(),
@@ -225,7 +225,7 @@ final class FaultFigures implements Traffic {
                         .count();
     }
 
-    private Report.Split split(Series series) {
-        return new Report.Split(series.total().period((int) fault.during().from()), series.periods());
+    private RunReport.Split split(Series series) {
+        return new RunReport.Split(series.total().period((int) fault.during().from()), series.periods());
     }
 }

@@ -3,8 +3,8 @@ package org.tallystick.bench.report;
 import java.util.Arrays;
 import java.util.List;
 import org.tallystick.bench.folder.Latencies;
-import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Workload;
 
@@ -17,7 +17,7 @@ final class FloorFigures {
     private static final int QUORUM = 5;
 
     private final List<Double> rttMs;
-    private final Layout layout;
+    private final RunLayout runLayout;
     private final int[] leaders;
     private final long warmupMicros;
     /** By leader and site: from the proposal until that site holds a certificate. */
@@ -26,11 +26,11 @@ final class FloorFigures {
     private final Latencies floors = new Latencies();
 
     /** @param leaders by partition; those with -1 are left out */
-    FloorFigures(Layout layout, int[] leaders) {
-        this.layout = layout;
+    FloorFigures(RunLayout runLayout, int[] leaders) {
+        this.runLayout = runLayout;
         this.leaders = leaders;
-        rttMs = layout.workload().rttMs();
-        warmupMicros = Workload.micros(layout.workload().warmup());
+        rttMs = runLayout.workload().rttMs();
+        warmupMicros = Workload.micros(runLayout.workload().warmup());
         Arrays.setAll(certifiedMicros, this::certifiedUnder);
     }
 
@@ -64,7 +64,7 @@ final class FloorFigures {
 
     void offered(PublisherPlan publisher, int partition, long intendedMicros) {
         if (intendedMicros >= warmupMicros && leaders[partition] >= 0) {
-            for (SubscriberPlan subscriber : layout.readersOf(partition)) {
+            for (SubscriberPlan subscriber : runLayout.readersOf(partition)) {
                 if (subscriber.isLive()) {
                     floors.record(micros(publisher.home(), leaders[partition], subscriber.home()));
                 }
@@ -72,8 +72,8 @@ final class FloorFigures {
         }
     }
 
-    Report.Floor report(double deliveryP99Ms) {
-        return new Report.Floor(
+    RunReport.Floor report(double deliveryP99Ms) {
+        return new RunReport.Floor(
                 floors.percentileMs(50), floors.percentileMs(99), deliveryP99Ms / floors.percentileMs(99));
     }
 }

@@ -21,11 +21,11 @@ final class GeneratorFigures {
 
     private GeneratorFigures() {}
 
-    static Report.Generator of(Plan plan, List<LoadResult> loads, List<HostResult> hosts, double deliveryP99Ms) {
+    static RunReport.Generator of(Plan plan, List<LoadResult> loads, List<HostResult> hosts, double deliveryP99Ms) {
         Workload workload = plan.workload();
         int firstSecond = (int) Math.ceil(workload.warmup());
         var lateness = new Latencies();
-        var seconds = new ArrayList<Report.GeneratorSecond>();
+        var seconds = new ArrayList<RunReport.GeneratorSecond>();
         int length =
                 loads.stream().mapToInt(load -> load.seconds().size()).max().orElse(0);
         int busySeconds = 0;
@@ -43,7 +43,7 @@ final class GeneratorFigures {
                             Math.max(busiestThread, load.seconds().get(second).busiestThread());
                 }
             }
-            seconds.add(new Report.GeneratorSecond(cpu, late.percentileMs(99)));
+            seconds.add(new RunReport.GeneratorSecond(cpu, late.percentileMs(99)));
             if (second >= firstSecond) {
                 lateness.add(late);
                 busySeconds += busiestThread > BUSY_THREAD ? 1 : 0;
@@ -81,7 +81,7 @@ final class GeneratorFigures {
         if (plan.hosts().isEmpty() && machineBusy > BUSY_MACHINE) {
             reasons.add("it competed with the nodes for a machine that was %.0f%% busy".formatted(100 * machineBusy));
         }
-        return new Report.Generator(
+        return new RunReport.Generator(
                 !reasons.isEmpty(),
                 reasons,
                 lateP99Ms,

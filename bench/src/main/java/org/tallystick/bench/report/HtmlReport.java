@@ -19,26 +19,26 @@ import org.tallystick.bench.workload.Workload;
 
 /** The report as one page that needs no other file and no network. */
 public final class HtmlReport {
-    private final Report report;
+    private final RunReport runReport;
     private final StringBuilder page = new StringBuilder();
 
-    private HtmlReport(Report report) {
-        this.report = report;
+    private HtmlReport(RunReport runReport) {
+        this.runReport = runReport;
     }
 
-    public static String of(Report report) throws IOException {
-        var html = new HtmlReport(report);
+    public static String of(RunReport runReport) throws IOException {
+        var html = new HtmlReport(runReport);
         html.head();
         html.tables();
-        report.streams().forEach(html::streamCharts);
+        runReport.streams().forEach(html::streamCharts);
         html.resourceCharts();
         return html.page.append("</html>\n").toString();
     }
 
     private void head() throws IOException {
-        Report.Run run = report.run();
-        Report.Summary summary = report.summary();
-        Report.Totals totals = summary.totals();
+        RunReport.Run run = runReport.run();
+        RunReport.Summary summary = runReport.summary();
+        RunReport.Totals totals = summary.totals();
         String title = escape(run.workload() + " on " + run.target());
         page.append("<!doctype html>\n<html lang='en'><meta charset='utf-8'>")
                 .append("<meta name='viewport' content='width=device-width'>")
@@ -46,10 +46,10 @@ public final class HtmlReport {
                 .append(tag("style", style()))
                 .append(tag("h1", title))
                 .append(tag("p", escape(TextSummary.setting(run) + ". Started " + run.startedAt() + ".")))
-                .append("<p class='note %s'>".formatted(report.checker().isClean() ? "good" : "bad"))
-                .append(escape("Checker: " + report.checker().summary()))
+                .append("<p class='note %s'>".formatted(runReport.checker().isClean() ? "good" : "bad"))
+                .append(escape("Checker: " + runReport.checker().summary()))
                 .append("</p>");
-        TextSummary.warnings(report)
+        TextSummary.warnings(runReport)
                 .forEach(warning -> page.append("<p class='note warning'>")
                         .append(escape(warning))
                         .append("</p>"));
@@ -62,7 +62,7 @@ public final class HtmlReport {
         tile(number(summary.diskPeakMb()) + " MB", "disk, worst member");
         tile(count(summary.leaderChanges()), "leader changes");
         page.append("</div>\n");
-        TextSummary.findings(report)
+        TextSummary.findings(runReport)
                 .forEach((label, text) -> page.append(tag("p", tag("b", label + ": ") + escape(text))));
     }
 
@@ -79,8 +79,8 @@ public final class HtmlReport {
     private void tables() {
         table(
                 "Stream|Offered|Acknowledged|Failed|Delivered|Undelivered|Ack p99|Delivery p50|p99|p99.9|Max",
-                report.streams().entrySet().stream().map(stream -> {
-                    Report.Totals totals = stream.getValue().totals();
+                runReport.streams().entrySet().stream().map(stream -> {
+                    RunReport.Totals totals = stream.getValue().totals();
                     return List.of(
                             stream.getKey(),
                             count(totals.offered()),
@@ -94,10 +94,10 @@ public final class HtmlReport {
                             millis(totals.deliveryP999Ms()),
                             millis(totals.deliveryMaxMs()));
                 }));
-        if (!report.faults().isEmpty()) {
+        if (!runReport.faults().isEmpty()) {
             table(
                     "Fault|Members|At|For|Fired|Partitions led|Resumed in|Affected p99|Others' p99 before|during|after",
-                    report.faults().stream()
+                    runReport.faults().stream()
                             .map(fault -> List.of(
                                     fault.action(),
                                     Formats.members(fault.members()),
@@ -124,10 +124,10 @@ public final class HtmlReport {
         return tag("tr", cells.stream().map(cell -> tag(kind, escape(cell))).collect(Collectors.joining()));
     }
 
-    private void streamCharts(String name, Report.StreamReport stream) {
-        List<Report.Period> seconds = stream.seconds();
+    private void streamCharts(String name, RunReport.StreamReport stream) {
+        List<RunReport.Period> seconds = stream.seconds();
         page.append(tag("h2", escape("Stream " + name)));
-        page.append(Chart.latency(report, "Latency, by intended time")
+        page.append(Chart.latency(runReport, "Latency, by intended time")
                 .line(
                         "delivery p99",
                         seconds.stream().mapToDouble(second -> second.delivery().p99Ms()))
@@ -141,17 +141,17 @@ public final class HtmlReport {
                         "acknowledgement p99",
                         seconds.stream().mapToDouble(second -> second.ack().p99Ms()))
                 .html());
-        page.append(Chart.linear(report, "Messages a second")
-                .line("offered", seconds.stream().mapToDouble(Report.Period::offered))
-                .line("failed", seconds.stream().mapToDouble(Report.Period::failed))
+        page.append(Chart.linear(runReport, "Messages a second")
+                .line("offered", seconds.stream().mapToDouble(RunReport.Period::offered))
+                .line("failed", seconds.stream().mapToDouble(RunReport.Period::failed))
                 .line(
                         "acknowledged",
                         Arrays.stream(stream.acknowledgedByClock()).asDoubleStream())
                 .line("delivered", Arrays.stream(stream.deliveredByClock()).asDoubleStream())
                 .html());
         if (!stream.returning().isEmpty()) {
-            Chart lag = Chart.linear(report, "Lag of returning subscribers, in messages");
-            for (Report.ReturningGroup group : stream.returning()) {
+            Chart lag = Chart.linear(runReport, "Lag of returning subscribers, in messages");
+            for (RunReport.ReturningGroup group : stream.returning()) {
                 lag.line(
                         "group %d (catch-up: %s)".formatted(group.group(), millis(1000 * group.catchUpSeconds())),
                         Arrays.stream(group.lagMessages()).asDoubleStream());
@@ -161,32 +161,33 @@ public final class HtmlReport {
     }
 
     private void resourceCharts() {
-        List<Report.GeneratorSecond> generator = report.generator().seconds();
+        List<RunReport.GeneratorSecond> generator = runReport.generator().seconds();
         page.append(tag("h2", "Machines"));
-        page.append(Chart.linear(report, "CPU, in cores")
+        page.append(Chart.linear(runReport, "CPU, in cores")
                 .line("all brokers", IntStream.range(0, generator.size()).mapToDouble(this::brokerCpu))
-                .line("all clients", generator.stream().mapToDouble(Report.GeneratorSecond::cpuSeconds))
+                .line("all clients", generator.stream().mapToDouble(RunReport.GeneratorSecond::cpuSeconds))
                 .html());
         memberChart("CPU of each member, in cores", HostResult.Second::cpuSeconds);
         memberChart("Memory, in MB", HostResult.Second::rssMb);
         memberChart("Disk space, in MB", HostResult.Second::diskMb);
         memberChart("Sent, in MB a second", second -> second.bytesSent() / (double) (1 << 20));
         memberChart("Leader changes a second", HostResult.Second::leaderChanges);
-        page.append(Chart.latency(report, "How late the generator ran")
-                .line("p99", generator.stream().mapToDouble(Report.GeneratorSecond::lateP99Ms))
+        page.append(Chart.latency(runReport, "How late the generator ran")
+                .line("p99", generator.stream().mapToDouble(RunReport.GeneratorSecond::lateP99Ms))
                 .html());
     }
 
     private double brokerCpu(int second) {
-        return report.members().stream()
+        return runReport.members().stream()
                 .filter(member -> second < member.seconds().size())
                 .mapToDouble(member -> member.seconds().get(second).cpuSeconds())
                 .sum();
     }
 
     private void memberChart(String title, ToDoubleFunction<HostResult.Second> value) {
-        Chart chart = Chart.linear(report, title);
-        report.members()
+        Chart chart = Chart.linear(runReport, title);
+        runReport
+                .members()
                 .forEach(member -> chart.line(
                         nameOf(member.member()), member.seconds().stream().mapToDouble(value)));
         page.append(chart.html());

@@ -10,17 +10,17 @@ import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Interval;
 
 /** Outcomes by second of intended time within one interval, and in total within another. */
-final class Series implements Traffic {
+final class Series implements TrafficListener {
     private final int firstSecond;
-    private final Outcomes[] seconds;
+    private final MessageOutcomes[] seconds;
     private final long totalFromMicros;
     private final long totalToMicros;
-    private final Outcomes total = new Outcomes();
+    private final MessageOutcomes total = new MessageOutcomes();
 
     Series(Interval shown, Interval totalled) {
         firstSecond = (int) shown.from();
-        seconds = new Outcomes[Math.max(0, (int) Math.ceil(shown.to()) - firstSecond)];
-        Arrays.setAll(seconds, _ -> new Outcomes());
+        seconds = new MessageOutcomes[Math.max(0, (int) Math.ceil(shown.to()) - firstSecond)];
+        Arrays.setAll(seconds, _ -> new MessageOutcomes());
         totalFromMicros = totalled.fromMicros();
         totalToMicros = totalled.toMicros();
     }
@@ -28,22 +28,22 @@ final class Series implements Traffic {
     @Override
     public void offered(PublisherPlan publisher, int partition, long intendedMicros) {
         int copies = publisher.stream().liveCopies();
-        update(intendedMicros, outcomes -> outcomes.offered(copies));
+        update(intendedMicros, messageOutcomes -> messageOutcomes.offered(copies));
     }
 
     @Override
     public void delivered(
             SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
-        update(intendedMicros, outcomes -> outcomes.delivered(subscriber.isLive(), latencyMicros));
+        update(intendedMicros, messageOutcomes -> messageOutcomes.delivered(subscriber.isLive(), latencyMicros));
     }
 
     @Override
     public void acknowledged(
             PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros) {
-        update(intendedMicros, outcomes -> outcomes.acknowledged(latencyMicros));
+        update(intendedMicros, messageOutcomes -> messageOutcomes.acknowledged(latencyMicros));
     }
 
-    private void update(long intendedMicros, Consumer<Outcomes> change) {
+    private void update(long intendedMicros, Consumer<MessageOutcomes> change) {
         int index = (int) (intendedMicros / 1_000_000) - firstSecond;
         if (index >= 0 && index < seconds.length) {
             change.accept(seconds[index]);
@@ -53,15 +53,15 @@ final class Series implements Traffic {
         }
     }
 
-    Outcomes total() {
+    MessageOutcomes total() {
         return total;
     }
 
-    long sum(ToLongFunction<Outcomes> count) {
+    long sum(ToLongFunction<MessageOutcomes> count) {
         return Arrays.stream(seconds).mapToLong(count).sum();
     }
 
-    List<Report.Period> periods() {
+    List<RunReport.Period> periods() {
         return IntStream.range(0, seconds.length)
                 .mapToObj(index -> seconds[index].period(firstSecond + index))
                 .toList();

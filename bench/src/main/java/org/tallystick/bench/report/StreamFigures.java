@@ -3,19 +3,19 @@ package org.tallystick.bench.report;
 import java.util.Arrays;
 import java.util.List;
 import org.tallystick.bench.folder.Latencies;
-import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.StreamPlan;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.Workload;
 
 /** The figures of one stream. */
-final class StreamFigures implements Traffic {
+final class StreamFigures implements TrafficListener {
     private final StreamPlan stream;
     private final long warmupMicros;
     private final Series series;
-    private final CatchUp catchUp;
+    private final CatchUpFigures catchUpFigures;
     private final long[] acknowledgedByClock;
     private final long[] deliveredByClock;
 
@@ -27,12 +27,12 @@ final class StreamFigures implements Traffic {
     private final long[] worstMicros;
     private long undelivered;
 
-    StreamFigures(Layout layout, StreamPlan stream) {
+    StreamFigures(RunLayout runLayout, StreamPlan stream) {
         this.stream = stream;
-        Workload workload = layout.workload();
+        Workload workload = runLayout.workload();
         warmupMicros = Workload.micros(workload.warmup());
         series = new Series(new Interval(0, workload.seconds()), new Interval(workload.warmup(), workload.seconds()));
-        catchUp = new CatchUp(layout, stream);
+        catchUpFigures = new CatchUpFigures(runLayout, stream);
         acknowledgedByClock = new long[(int) Math.ceil(workload.seconds() + workload.timeout())];
         deliveredByClock = new long[acknowledgedByClock.length];
         int partitions = stream.spec().partitionCount();
@@ -58,7 +58,7 @@ final class StreamFigures implements Traffic {
         count(deliveredByClock, intendedMicros + latencyMicros);
         positions[index][subscriber.copy()]++;
         if (!subscriber.isLive()) {
-            catchUp.received(subscriber, 1, intendedMicros + latencyMicros);
+            catchUpFigures.received(subscriber, 1, intendedMicros + latencyMicros);
         } else if (intendedMicros >= warmupMicros) {
             missing[index]--;
             worstMicros[index] = Math.max(worstMicros[index], latencyMicros);
@@ -69,7 +69,7 @@ final class StreamFigures implements Traffic {
     void skipped(SubscriberPlan subscriber, int partition, long messages, long atMicros) {
         positions[partition - stream.firstPartition()][subscriber.copy()] += messages;
         if (!subscriber.isLive()) {
-            catchUp.skipped(subscriber, messages, atMicros);
+            catchUpFigures.skipped(subscriber, messages, atMicros);
         }
     }
 
@@ -78,7 +78,7 @@ final class StreamFigures implements Traffic {
             PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros) {
         series.acknowledged(publisher, partition, offset, intendedMicros, latencyMicros);
         count(acknowledgedByClock, intendedMicros + latencyMicros);
-        catchUp.acknowledged(partition, intendedMicros + latencyMicros);
+        catchUpFigures.acknowledged(partition, intendedMicros + latencyMicros);
         for (long position : positions[partition - stream.firstPartition()]) {
             if (offset >= position) {
                 undelivered++;
@@ -103,17 +103,17 @@ final class StreamFigures implements Traffic {
         return worstMicros[index] < 0 ? Double.NaN : worstMicros[index] / 1000.0;
     }
 
-    Report.StreamReport report(long violations, long endMicros) {
+    RunReport.StreamReport report(long violations, long endMicros) {
         int seconds = (int) Math.min(Math.ceilDiv(endMicros, 1_000_000), deliveredByClock.length);
-        return new Report.StreamReport(
+        return new RunReport.StreamReport(
                 totals(List.of(this), violations),
                 series.periods(),
                 Arrays.copyOf(acknowledgedByClock, seconds),
                 Arrays.copyOf(deliveredByClock, seconds),
-                catchUp.groups(endMicros));
+                catchUpFigures.groups(endMicros));
     }
 
-    static Report.Totals totals(List<StreamFigures> streams, long violations) {
+    static RunReport.Totals totals(List<StreamFigures> streams, long violations) {
         var ack = new Latencies();
         var delivery = new Latencies();
         long offered = 0;
@@ -125,10 +125,10 @@ final class StreamFigures implements Traffic {
             delivery.add(stream.series.total().delivery);
             offered += stream.series.sum(second -> second.ack.count());
             acknowledged += stream.series.sum(second -> second.ack.finiteCount());
-            delivered += stream.series.sum(Outcomes::deliveredCount);
+            delivered += stream.series.sum(MessageOutcomes::deliveredCount);
             undelivered += stream.undelivered;
         }
-        return new Report.Totals(
+        return new RunReport.Totals(
                 offered,
                 acknowledged,
                 offered - acknowledged,

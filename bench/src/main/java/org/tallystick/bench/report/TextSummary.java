@@ -13,11 +13,11 @@ import java.util.Map;
 public final class TextSummary {
     private TextSummary() {}
 
-    public static String of(Report report) {
+    public static String of(RunReport runReport) {
         var lines = new ArrayList<String>();
-        Report.Summary summary = report.summary();
-        Report.Totals totals = summary.totals();
-        lines.add(report.run().workload() + " on " + report.run().target() + ": " + setting(report.run()));
+        RunReport.Summary summary = runReport.summary();
+        RunReport.Totals totals = summary.totals();
+        lines.add(runReport.run().workload() + " on " + runReport.run().target() + ": " + setting(runReport.run()));
         lines.add("  messages    %s offered, %s acknowledged, %s failed; %s delivered, %s undelivered"
                 .formatted(
                         count(totals.offered()),
@@ -26,8 +26,9 @@ public final class TextSummary {
                         count(totals.delivered()),
                         count(totals.undelivered())));
         lines.add("  latency     " + latencies(totals));
-        if (report.streams().size() > 1) {
-            report.streams()
+        if (runReport.streams().size() > 1) {
+            runReport
+                    .streams()
                     .forEach((name, stream) -> lines.add("    %-9s %s; %s failed"
                             .formatted(
                                     name,
@@ -43,19 +44,19 @@ public final class TextSummary {
         lines.add("  clients     %s CPU s; generator late by %s at p99"
                 .formatted(
                         number(summary.clientCpuSeconds()),
-                        millis(report.generator().lateP99Ms())));
-        findings(report).forEach((label, text) -> lines.add("  %-11s %s".formatted(label, text)));
-        report.faults().forEach(fault -> lines.add(fault(fault)));
+                        millis(runReport.generator().lateP99Ms())));
+        findings(runReport).forEach((label, text) -> lines.add("  %-11s %s".formatted(label, text)));
+        runReport.faults().forEach(fault -> lines.add(fault(fault)));
 
-        lines.add("  checker     " + report.checker().summary().replace("\n", "\n  "));
-        warnings(report).forEach(warning -> lines.add("  WARNING     " + warning));
+        lines.add("  checker     " + runReport.checker().summary().replace("\n", "\n  "));
+        warnings(runReport).forEach(warning -> lines.add("  WARNING     " + warning));
         return String.join("\n", lines);
     }
 
     /** The figures that are worked out from others, in words, by their labels. */
-    static Map<String, String> findings(Report report) {
+    static Map<String, String> findings(RunReport runReport) {
         var findings = new LinkedHashMap<String, String>();
-        Report.Costs costs = report.costs();
+        RunReport.Costs costs = runReport.costs();
         findings.put(
                 "cost",
                 "%s messages per broker CPU-second; clients use %s us of CPU per message"
@@ -71,20 +72,20 @@ public final class TextSummary {
                                     count(costs.signings()),
                                     number(costs.signingsPerMessage())));
         }
-        Report.Floor floor = report.floor();
+        RunReport.Floor floor = runReport.floor();
         if (floor != null) {
             findings.put(
                     "floor",
                     "five one-way trips alone give p50 %s, p99 %s; the p99 was %s times that"
                             .formatted(millis(floor.p50Ms()), millis(floor.p99Ms()), number(floor.p99Ratio())));
         }
-        Report.Disturbance felt = report.duringCatchUp();
+        RunReport.Disturbance felt = runReport.duringCatchUp();
         if (felt != null) {
             findings.put(
                     "catch-up",
                     "%s; live p99 in the worst 5 s %s (before: %s); broker memory %s times what it was"
                             .formatted(
-                                    millis(1000 * report.catchUpSeconds()),
+                                    millis(1000 * runReport.catchUpSeconds()),
                                     millis(felt.liveWorstP99Ms()),
                                     millis(felt.liveBeforeP99Ms()),
                                     number(felt.memoryRatio())));
@@ -92,7 +93,7 @@ public final class TextSummary {
         return findings;
     }
 
-    static String setting(Report.Run run) {
+    static String setting(RunReport.Run run) {
         return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s"
                 .formatted(
                         number(run.scale()),
@@ -103,35 +104,35 @@ public final class TextSummary {
                         run.shareVerification() ? "shared within each process" : "not shared");
     }
 
-    static List<String> warnings(Report report) {
-        var warnings = new ArrayList<>(report.problems());
-        Report.Totals totals = report.summary().totals();
+    static List<String> warnings(RunReport runReport) {
+        var warnings = new ArrayList<>(runReport.problems());
+        RunReport.Totals totals = runReport.summary().totals();
         if (totals.failed() + totals.undelivered() > 0) {
             warnings.add(("Not every message arrived: %s failed, so were never acknowledged, and %s deliveries of"
                             + " acknowledged messages are missing.")
                     .formatted(count(totals.failed()), count(totals.undelivered())));
         }
-        if (report.run().readBackFrom().isEmpty()) {
+        if (runReport.run().readBackFrom().isEmpty()) {
             warnings.add("The log was not read back, so a member that lost messages would go unnoticed.");
         }
-        if (report.generator().bottleneck()) {
+        if (runReport.generator().bottleneck()) {
             warnings.add("The generator was a bottleneck: "
-                    + String.join("; ", report.generator().reasons()) + ".");
+                    + String.join("; ", runReport.generator().reasons()) + ".");
         }
-        if (!report.generator().errors().isEmpty()) {
+        if (!runReport.generator().errors().isEmpty()) {
             warnings.add("Clients reported %s errors, such as: %s"
                     .formatted(
-                            count(report.generator().counts().errors()),
-                            report.generator().errors().getFirst()));
+                            count(runReport.generator().counts().errors()),
+                            runReport.generator().errors().getFirst()));
         }
-        report.faults().stream()
+        runReport.faults().stream()
                 .filter(fault -> fault.fired() == 0)
                 .forEach(fault ->
                         warnings.add("%s at %s s never took effect.".formatted(fault.action(), number(fault.at()))));
         return warnings;
     }
 
-    private static String latencies(Report.Totals totals) {
+    private static String latencies(RunReport.Totals totals) {
         return "delivery p50 %s, p99 %s, max %s; acknowledgement p99 %s"
                 .formatted(
                         millis(totals.deliveryP50Ms()),
@@ -140,7 +141,7 @@ public final class TextSummary {
                         millis(totals.ackP99Ms()));
     }
 
-    private static String fault(Report.FaultReport fault) {
+    private static String fault(RunReport.FaultReport fault) {
         return "  %-11s %s at %s s: fired %s, resumed in %s; the others' p99 %s (before: %s)"
                 .formatted(
                         fault.action(),

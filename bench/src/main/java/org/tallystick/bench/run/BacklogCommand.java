@@ -10,7 +10,7 @@ import org.tallystick.bench.backlog.BacklogBenchmark;
 import org.tallystick.bench.backlog.BacklogReader;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.folder.RunFolder;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,36 +35,36 @@ final class BacklogCommand implements Callable<Integer> {
         if (out == null || !(gigabytes > 0) || partitions < 1) {
             throw new IllegalArgumentException("Name a folder and a size: tally bench backlog --gb 20 --out DIR");
         }
-        try (var workshop = new Workshop(out, false)) {
-            if (workshop.folder().root().toFile().getUsableSpace() < (2 * gigabytes + 2) * (1 << 30)) {
+        try (var runWorkspace = new RunWorkspace(out, false)) {
+            if (runWorkspace.folder().root().toFile().getUsableSpace() < (2 * gigabytes + 2) * (1 << 30)) {
                 throw new IOException(
                         "This needs twice the payload free on the disk, and 2 GB more. Use a smaller --gb.");
             }
             BacklogBenchmark.Result result = BacklogBenchmark.run(
-                    workshop.folder().exchange(),
+                    runWorkspace.folder().exchange(),
                     partitions,
                     gigabytes,
-                    (name, messages) -> readApart(workshop, name, messages));
+                    (name, messages) -> readApart(runWorkspace, name, messages));
             Json.write(out.resolve("backlog.json"), result);
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result));
         }
         return 0;
     }
 
-    private static BacklogReader.Pass readApart(Workshop workshop, String name, long messages)
+    private static BacklogReader.Pass readApart(RunWorkspace runWorkspace, String name, long messages)
             throws IOException, InterruptedException {
         var options = new ArrayList<>(List.of(SUBSCRIBER_HEAP));
-        options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
-        Workshop.Child reader =
-                workshop.start(name, options, List.of(), "backlog", "read", "--messages", "" + messages);
+        options.addAll(MachineSize.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
+        RunWorkspace.Child reader =
+                runWorkspace.start(name, options, List.of(), "backlog", "read", "--messages", "" + messages);
         if (reader.tied().process().waitFor() != 0) {
             throw reader.failure();
         }
-        return Json.read(passFile(workshop.folder()), BacklogReader.Pass.class);
+        return Json.read(passFile(runWorkspace.folder()), BacklogReader.Pass.class);
     }
 
     @Command(name = "read", hidden = true)
-    void read(@Mixin Parts.Dir dir, @Option(names = "--messages", required = true) long messages)
+    void read(@Mixin RunSteps.Dir dir, @Option(names = "--messages", required = true) long messages)
             throws IOException, InterruptedException {
         Json.write(passFile(dir.folder()), BacklogReader.read(dir.folder().exchange(), messages));
     }

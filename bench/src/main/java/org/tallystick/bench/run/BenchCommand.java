@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
         commandListHeading = "%nThe parts of a run, for several machines (see docs/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")
-public final class BenchCommand extends Parts implements Callable<Integer> {
+public final class BenchCommand extends RunSteps implements Callable<Integer> {
     private static final int NOT_COMPLETED = 2;
 
     @Parameters(arity = "0..1", paramLabel = "WORKLOAD.yaml", description = "See workloads/README.md.")
@@ -65,8 +65,8 @@ public final class BenchCommand extends Parts implements Callable<Integer> {
                     "Name a workload and a folder: tally bench workloads/peak.yaml --out DIR. See --help for more.");
         }
         Plan plan = options.plan(workload, List.of());
-        try (var workshop = new Workshop(out, keep)) {
-            return new LocalRun(plan, workshop).run(out);
+        try (var runWorkspace = new RunWorkspace(out, keep)) {
+            return new LocalRun(plan, runWorkspace).run(out);
         }
     }
 }

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Cohort;
-import org.tallystick.bench.schedule.Layout;
 import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.SubscriberPlan;
 
 /**
@@ -15,7 +15,7 @@ import org.tallystick.bench.schedule.SubscriberPlan;
  *
  * @param clientsPerProcess how many fit, for their open files
  */
-record Cohorts(Layout layout, long clientsPerProcess, int cores) {
+record Cohorts(RunLayout layout, long clientsPerProcess, int cores) {
     /** More acknowledgements and deliveries a second than this make one process's garbage collector the limit. */
     private static final double EVENTS_PER_PROCESS_SECOND = 300_000;
     /** Every process must be compiled on its own, so beyond this many cohorts the streams stay together. */

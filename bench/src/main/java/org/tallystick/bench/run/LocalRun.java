@@ -12,13 +12,13 @@ import org.tallystick.bench.folder.LoadStatus;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.folder.RunFolder;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.report.Formats;
-import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
-import org.tallystick.node.local.Launch;
+import org.tallystick.node.local.LaunchOptions;
 
-/** A whole run on this machine: starts each of the {@link Parts} in turn, and shows how they are getting on. */
+/** A whole run on this machine: starts each of the {@link RunSteps} in turn, and shows how they are getting on. */
 final class LocalRun {
     private static final long POLL_MILLIS = 100;
     private static final long START_DELAY_MICROS = 1_200_000;
@@ -33,16 +33,16 @@ final class LocalRun {
 
     private final Plan plan;
     private final Workload workload;
-    private final Workshop workshop;
+    private final RunWorkspace runWorkspace;
     private final RunFolder folder;
     private final Progress progress = new Progress();
-    private final List<Workshop.Child> started = new ArrayList<>();
+    private final List<RunWorkspace.Child> started = new ArrayList<>();
 
-    LocalRun(Plan plan, Workshop workshop) {
+    LocalRun(Plan plan, RunWorkspace runWorkspace) {
         this.plan = plan;
-        this.workshop = workshop;
+        this.runWorkspace = runWorkspace;
         workload = plan.workload();
-        folder = workshop.folder();
+        folder = runWorkspace.folder();
     }
 
     /** Returns the exit code. */
@@ -50,35 +50,35 @@ final class LocalRun {
         try {
             warnIfDiskIsSmall();
             progress.show("Starting seven members");
-            Parts.prepare(folder, plan);
-            started.add(workshop.start(
+            RunSteps.prepare(folder, plan);
+            started.add(runWorkspace.start(
                     "nodes",
                     List.of(),
                     List.of(),
                     "nodes",
                     "--logs",
-                    workshop.logs().toString()));
+                    runWorkspace.logs().toString()));
             await("the members to start", () -> Files.exists(folder.nodesReadyFile()));
 
             progress.show("Creating topics");
-            Workshop.Child topics = startClients("topics", 1, 1, "topics");
+            RunWorkspace.Child topics = startClients("topics", 1, 1, "topics");
             await("the topics", () -> !topics.isAlive());
 
             runLoad();
             if (!plan.readBackFrom().isEmpty()) {
                 readBack();
             }
-            workshop.stopChildren();
+            runWorkspace.stopChildren();
             progress.show("Checking the history");
         } finally {
             progress.clear();
         }
-        return Parts.report(folder, out);
+        return RunSteps.report(folder, out);
     }
 
     private void warnIfDiskIsSmall() {
         double needed = Workload.MEMBERS
-                * new Layout(workload)
+                * new RunLayout(workload)
                         .streams().stream()
                                 .mapToDouble(stream -> stream.expectedMessages()
                                         * stream.spec().meanSizeBytes())
@@ -92,14 +92,14 @@ final class LocalRun {
     }
 
     private void runLoad() throws IOException, InterruptedException {
-        var loads = new ArrayList<Workshop.Child>();
+        var loads = new ArrayList<RunWorkspace.Child>();
         int processes = plan.loadProcesses();
-        int cores = Math.min(Machine.cores() / 2, 3 * Machine.cores() / 4 / processes);
+        int cores = Math.min(MachineSize.cores() / 2, 3 * MachineSize.cores() / 4 / processes);
         for (int i = 0; i < processes; i++) {
             loads.add(startClients("load-" + i, processes, cores, "load", "--process", "" + i));
         }
-        var layout = new Layout(workload);
-        int clients = layout.publishers().size() + layout.subscribers().size();
+        var runLayout = new RunLayout(workload);
+        int clients = runLayout.publishers().size() + runLayout.subscribers().size();
         await("the clients to connect", () -> {
             int connected = status().connected();
             progress.show(
@@ -113,7 +113,7 @@ final class LocalRun {
         follow(RunClock.await(folder, workload));
         await(
                 "the results",
-                () -> loads.stream().noneMatch(Workshop.Child::isAlive) && Files.exists(folder.hostResultFile(0)));
+                () -> loads.stream().noneMatch(RunWorkspace.Child::isAlive) && Files.exists(folder.hostResultFile(0)));
     }
 
     /** Shows the run's progress, and ends it as soon as every fault is over and every message has arrived. */
@@ -153,7 +153,7 @@ final class LocalRun {
 
     private void readBack() throws IOException, InterruptedException {
         progress.show("Reading back");
-        Workshop.Child reader = startClients("read-back", 1, Machine.cores(), "read-back");
+        RunWorkspace.Child reader = startClients("read-back", 1, MachineSize.cores(), "read-back");
         // No limit here: a reader gives up by itself when its member stops making progress.
         while (reader.isAlive()) {
             Thread.sleep(POLL_MILLIS);
@@ -163,11 +163,11 @@ final class LocalRun {
     }
 
     /** @param peers how many such processes run at once; together they may take half of the machine's memory */
-    private Workshop.Child startClients(String name, int peers, int cores, String... arguments) throws IOException {
+    private RunWorkspace.Child startClients(String name, int peers, int cores, String... arguments) throws IOException {
         var options = new ArrayList<String>();
-        long heapMb = Math.clamp((Machine.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
+        long heapMb = Math.clamp((MachineSize.memoryBytes() >> 20) / 2 / peers, 512, 16_384);
         // A client starts under load and minds pauses just as a node does.
-        options.addAll(Launch.defaultJvmOptions());
+        options.addAll(LaunchOptions.defaultJvmOptions());
         // A pause holds up thousands of clients at once, so a large young space is to make pauses rare.
         long youngMb = Math.min(3072, heapMb / 4);
         options.addAll(List.of("-Xms" + 3 * youngMb / 2 + "m", "-Xmn" + youngMb + "m", "-Xmx" + heapMb + "m"));
@@ -175,10 +175,10 @@ final class LocalRun {
             // Otherwise half of each pause goes into the faults of fresh pages.
             options.add("-XX:+AlwaysPreTouch");
         }
-        options.addAll(Machine.optionsForShareOf(cores));
-        options.addAll(Machine.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
+        options.addAll(MachineSize.optionsForShareOf(cores));
+        options.addAll(MachineSize.optionsFrom("TALLY_LOAD_JAVA_OPTS"));
         List<Path> jars = Targets.of(folder).clientClasspath(folder.exchange());
-        started.add(workshop.start(name, options, jars, arguments));
+        started.add(runWorkspace.start(name, options, jars, arguments));
         return started.getLast();
     }
 
@@ -198,13 +198,13 @@ final class LocalRun {
             requireHealthyParts();
             if (System.nanoTime() > deadline) {
                 throw new IOException(
-                        "Gave up waiting for " + what + ". The logs in " + workshop.logs() + " may say why.");
+                        "Gave up waiting for " + what + ". The logs in " + runWorkspace.logs() + " may say why.");
             }
         }
     }
 
     private void requireHealthyParts() throws IOException {
-        for (Workshop.Child child : started) {
+        for (RunWorkspace.Child child : started) {
             if (!child.isAlive() && child.tied().process().exitValue() != 0) {
                 throw child.failure();
             }

@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Plan;
-import org.tallystick.bench.machine.Machine;
-import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.machine.MachineSize;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.bench.workload.WorkloadParser;
 import picocli.CommandLine.Option;
@@ -55,11 +55,11 @@ final class PlanOptions {
         if (groups > 1 && !target.equals("tallystick")) {
             throw new IllegalArgumentException("Only the tallystick target has groups.");
         }
-        long files = Math.max(100, Machine.openFileLimit() - SPARE_FILES);
+        long files = Math.max(100, MachineSize.openFileLimit() - SPARE_FILES);
         var cohorts = new Cohorts(
-                new Layout(workload),
+                new RunLayout(workload),
                 files / (Targets.named(target).filesPerClient() * (long) groups),
-                Machine.cores());
+                MachineSize.cores());
         positive("--load-processes", loadProcesses, 1);
         return new Plan(
                 workloadFile.getFileName().toString().replaceFirst("\\.ya?ml$", ""),

@@ -1,7 +1,7 @@
 package org.tallystick.bench.run;
 
 import java.io.IOException;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.broker.kafka.GatewayTarget;
 import org.tallystick.bench.broker.kafka.KafkaTarget;
 import org.tallystick.bench.broker.tallystick.TallystickTarget;
@@ -11,7 +11,7 @@ import org.tallystick.bench.folder.RunFolder;
 final class Targets {
     private Targets() {}
 
-    static Target named(String name) {
+    static BenchTarget named(String name) {
         return switch (name) {
             case "tallystick" -> new TallystickTarget();
             case "gateway" -> new GatewayTarget();
@@ -23,7 +23,7 @@ final class Targets {
         };
     }
 
-    static Target of(RunFolder folder) throws IOException {
+    static BenchTarget of(RunFolder folder) throws IOException {
         return named(folder.plan().target());
     }
 }

@@ -15,14 +15,14 @@ public record Payload(byte @Nullable [] key, byte[] value) {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** @param sequence how many messages its publisher has handed over for this partition before */
-    public static Payload of(long seed, Message message, int sequence) {
-        long id = (long) message.publisher() << 32 | message.number();
-        var value = new byte[message.sizeBytes()];
+    public static Payload of(long seed, PlannedMessage plannedMessage, int sequence) {
+        long id = (long) plannedMessage.publisher() << 32 | plannedMessage.number();
+        var value = new byte[plannedMessage.sizeBytes()];
         fillWithNoise(value, Seeds.derive(seed, Seeds.Use.PAYLOAD, id));
         byte[] key = value.length < STAMP_BYTES ? new byte[STAMP_BYTES] : null;
         byte[] stamp = key == null ? value : key;
-        LONGS.set(stamp, 0, (long) message.publisher() << 32 | sequence);
-        LONGS.set(stamp, Long.BYTES, message.intendedMicros());
+        LONGS.set(stamp, 0, (long) plannedMessage.publisher() << 32 | sequence);
+        LONGS.set(stamp, Long.BYTES, plannedMessage.intendedMicros());
         return new Payload(key, value);
     }
 

@@ -1,6 +1,6 @@
 package org.tallystick.bench.schedule;
 
-import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.TopicSpec;
 
 /**
@@ -10,8 +10,8 @@ import org.tallystick.bench.broker.TopicSpec;
  * @param share the part of its stream's messages that it publishes
  */
 public record PublisherPlan(int index, StreamPlan stream, TopicSpec topic, int home, double share) {
-    public Clients.Identity identity() {
-        return new Clients.Identity("publisher-" + index, home);
+    public BenchClients.Identity identity() {
+        return new BenchClients.Identity("publisher-" + index, home);
     }
 
     public double peakRate() {

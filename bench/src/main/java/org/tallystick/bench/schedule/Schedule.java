@@ -35,7 +35,7 @@ public final class Schedule {
     }
 
     /** The next message, or null after the last. */
-    public @Nullable Message next() {
+    public @Nullable PlannedMessage next() {
         if (leftInBurst == 0) {
             streamMessages -= StrictMath.log(1 - random.nextDouble()) * spec.burst() / publisher.share();
             double seconds = publisher.stream().rate.secondsUntil(streamMessages);
@@ -50,6 +50,6 @@ public final class Schedule {
         StreamSpec.SizeRow row = spec.size().get(publisher.stream().sizeRows.draw(random));
         int size = random.nextInt(row.minBytes(), row.maxBytes() + 1);
         long resendAfter = random.nextDouble() < spec.resend() ? random.nextLong(timeoutMicros + 1) : -1;
-        return new Message(publisher.index(), number++, arrivalMicros, partition, size, resendAfter);
+        return new PlannedMessage(publisher.index(), number++, arrivalMicros, partition, size, resendAfter);
     }
 }

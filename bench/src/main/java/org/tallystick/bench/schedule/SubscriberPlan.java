@@ -1,6 +1,6 @@
 package org.tallystick.bench.schedule;
 
-import org.tallystick.bench.broker.Clients;
+import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.workload.SubscriberGroup;
 
 /**
@@ -9,8 +9,8 @@ import org.tallystick.bench.workload.SubscriberGroup;
  * @param index its number in the whole run
  */
 public record SubscriberPlan(int index, StreamPlan stream, int copy, int from, int to, int home) {
-    public Clients.Identity identity() {
-        return new Clients.Identity("subscriber-" + index, home);
+    public BenchClients.Identity identity() {
+        return new BenchClients.Identity("subscriber-" + index, home);
     }
 
     public boolean isLive() {

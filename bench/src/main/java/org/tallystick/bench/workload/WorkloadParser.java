@@ -23,13 +23,13 @@ public final class WorkloadParser {
 
     public static Workload parse(String yaml) {
         try {
-            return workload(new Value("", YAML.readTree(yaml)));
+            return workload(new YamlValue("", YAML.readTree(yaml)));
         } catch (JsonProcessingException e) {
             throw new InvalidWorkloadException("The workload is not valid YAML: " + e.getOriginalMessage());
         }
     }
 
-    private static Workload workload(Value file) {
+    private static Workload workload(YamlValue file) {
         file.withKeys(
                 "seed",
                 "scale",
@@ -52,34 +52,35 @@ public final class WorkloadParser {
                         streams.stream().map(StreamSpec::name).distinct().count() == streams.size(),
                         "must have different names");
         var faults = new ArrayList<FaultSpec>();
-        for (Value fault : file.find("faults").map(Value::list).orElse(List.of())) {
+        for (YamlValue fault : file.find("faults").map(YamlValue::list).orElse(List.of())) {
             faults.add(fault(faults.size(), fault));
         }
         return new Workload(
                 file.get("seed").wholeNumber(),
-                file.find("scale").map(Value::positive).orElse(1.0),
-                file.find("client_scale").map(Value::positive).orElse(1.0),
+                file.find("scale").map(YamlValue::positive).orElse(1.0),
+                file.find("client_scale").map(YamlValue::positive).orElse(1.0),
                 seconds,
                 warmup,
                 file.get("timeout").positive(),
                 file.find("retention")
-                        .filter(value -> !value.node().asText().equals("forever"))
-                        .map(Value::positive)
+                        .filter(yamlValue -> !yamlValue.node().asText().equals("forever"))
+                        .map(YamlValue::positive)
                         .orElse(null),
                 file.find("rtt_ms")
-                        .map(value -> numbers(value.tuple(Workload.MEMBERS, "one number for each of the 7 members")))
+                        .map(yamlValue ->
+                                numbers(yamlValue.tuple(Workload.MEMBERS, "one number for each of the 7 members")))
                         .orElse(List.of()),
                 streams,
                 List.copyOf(faults));
     }
 
-    private static StreamSpec stream(Value stream) {
+    private static StreamSpec stream(YamlValue stream) {
         stream.withKeys(
                 "name", "topics", "partitions", "publishers", "skew", "rate", "burst", "size", "resend", "subscribers");
         List<Double> skew = stream.find("skew")
-                .map(value -> numbers(value.tuple(3, "[topic, publisher, partition]")))
+                .map(yamlValue -> numbers(yamlValue.tuple(3, "[topic, publisher, partition]")))
                 .orElse(List.of(0.0, 0.0, 0.0));
-        double resend = stream.find("resend").map(Value::notNegative).orElse(0.0);
+        double resend = stream.find("resend").map(YamlValue::notNegative).orElse(0.0);
         stream.require(resend <= 1, "has a 'resend' above 1");
         var spec = new StreamSpec(
                 stream.get("name").text(),
@@ -89,7 +90,7 @@ public final class WorkloadParser {
                 new StreamSpec.Skew(skew.get(0), skew.get(1), skew.get(2)),
                 rate(stream.get("rate")),
                 stream.find("burst")
-                        .map(value -> value.wholeNumber(1, MAX_COUNT))
+                        .map(yamlValue -> yamlValue.wholeNumber(1, MAX_COUNT))
                         .orElse(1),
                 sizes(stream.get("size")),
                 resend,
@@ -102,9 +103,9 @@ public final class WorkloadParser {
         return spec;
     }
 
-    private static List<StreamSpec.RatePoint> rate(Value rate) {
+    private static List<StreamSpec.RatePoint> rate(YamlValue rate) {
         var points = new ArrayList<StreamSpec.RatePoint>();
-        for (Value point : rate.nonEmptyList()) {
+        for (YamlValue point : rate.nonEmptyList()) {
             List<Double> pair = numbers(point.tuple(2, "[time, messages/s]"));
             point.require(
                     points.isEmpty() || points.getLast().time() <= pair.get(0),
@@ -114,10 +115,10 @@ public final class WorkloadParser {
         return List.copyOf(points);
     }
 
-    private static List<StreamSpec.SizeRow> sizes(Value size) {
+    private static List<StreamSpec.SizeRow> sizes(YamlValue size) {
         var rows = new ArrayList<StreamSpec.SizeRow>();
-        for (Value row : size.nonEmptyList()) {
-            List<Value> cells = row.tuple(3, "[weight, min, max]");
+        for (YamlValue row : size.nonEmptyList()) {
+            List<YamlValue> cells = row.tuple(3, "[weight, min, max]");
             int min = cells.get(1).wholeNumber(0, MAX_MESSAGE_BYTES);
             rows.add(new StreamSpec.SizeRow(
                     cells.get(0).notNegative(), min, cells.get(2).wholeNumber(min, MAX_MESSAGE_BYTES)));
@@ -126,7 +127,7 @@ public final class WorkloadParser {
         return List.copyOf(rows);
     }
 
-    private static SubscriberGroup group(Value group) {
+    private static SubscriberGroup group(YamlValue group) {
         group.withKeys("copies", "split", "offline", "stalled");
         return new SubscriberGroup(
                 group.get("copies").wholeNumber(1, MAX_COUNT),
@@ -135,7 +136,7 @@ public final class WorkloadParser {
                 group.find("stalled").map(WorkloadParser::intervals).orElse(List.of()));
     }
 
-    private static List<Interval> intervals(Value intervals) {
+    private static List<Interval> intervals(YamlValue intervals) {
         return intervals.list().stream()
                 .map(interval -> {
                     List<Double> ends = numbers(interval.tuple(2, "[from, to]"));
@@ -145,7 +146,7 @@ public final class WorkloadParser {
                 .toList();
     }
 
-    private static FaultSpec fault(int index, Value fault) {
+    private static FaultSpec fault(int index, YamlValue fault) {
         Fault action = action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
         fault.require(
                 action.takesMillis() || fault.find("ms").isEmpty(), "has 'ms', which only slow_disk and drag take");
@@ -162,7 +163,7 @@ public final class WorkloadParser {
                 action.takesMillis() ? fault.get("ms").positive() : 0);
     }
 
-    private static Fault action(Value name) {
+    private static Fault action(YamlValue name) {
         Optional<Fault> action = Arrays.stream(Fault.values())
                 .filter(candidate -> candidate.label().equals(name.text()))
                 .findFirst();
@@ -174,7 +175,7 @@ public final class WorkloadParser {
         return action.orElseThrow();
     }
 
-    private static List<Double> numbers(List<Value> values) {
-        return values.stream().map(Value::notNegative).toList();
+    private static List<Double> numbers(List<YamlValue> values) {
+        return values.stream().map(YamlValue::notNegative).toList();
     }
 }

@@ -21,15 +21,15 @@ import org.tallystick.bench.folder.Latencies;
 class GoalTest {
     private static final String WHOLE = " failed=0 undelivered=0 violations=0 problems=0 leader_changes=0";
 
-    private static Line run(String text) {
-        return Line.parse(text + WHOLE);
+    private static RunLine run(String text) {
+        return RunLine.parse(text + WHOLE);
     }
 
     @Test
     void eachOfOurRunsMustBeatKafkasBest() {
-        Line fast = run("peak ours p99_ms=99 broker_cpu_s=400");
-        Line slow = run("peak ours p99_ms=101 broker_cpu_s=400");
-        List<Line> runs = List.of(
+        RunLine fast = run("peak ours p99_ms=99 broker_cpu_s=400");
+        RunLine slow = run("peak ours p99_ms=101 broker_cpu_s=400");
+        List<RunLine> runs = List.of(
                 run("peak kafka p99_ms=inf broker_cpu_s=900"),
                 run("peak kafka p99_ms=500 broker_cpu_s=1000"),
                 fast,
@@ -45,9 +45,10 @@ class GoalTest {
         Goal goal = Goal.named("all-clients");
 
         assertThat(goal.verdict(run("all-clients ours p99_ms=9"), List.of())).isEqualTo("MISSED rss_mb at most 2048");
-        assertThat(goal.verdict(Line.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " failed=1"), List.of()))
+        assertThat(goal.verdict(RunLine.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " failed=1"), List.of()))
                 .isEqualTo("MISSED failed at most 0");
-        assertThat(goal.verdict(Line.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " undelivered=1"), List.of()))
+        assertThat(goal.verdict(
+                        RunLine.parse("all-clients ours p99_ms=9 rss_mb=9" + WHOLE + " undelivered=1"), List.of()))
                 .isEqualTo("MISSED undelivered at most 0");
     }
 
@@ -63,7 +64,7 @@ class GoalTest {
 
     @Test
     void theSearchClosesInOnTheHighestRateThatAlwaysHeld() {
-        var runs = new ArrayList<Line>();
+        var runs = new ArrayList<RunLine>();
         var search = new RateSearch(Side.OURS, runs);
         for (int i = 0; i < 7; i++) {
             double scale = search.nextScale();
@@ -92,13 +93,13 @@ class GoalTest {
                 Collections.nCopies(80, period),
                 "acknowledged_by_clock",
                 IntStream.range(0, 80).map(acknowledgedInSecond).toArray());
-        var line = new Line(Goal.RATE, Side.KAFKA_FSYNC);
-        new Findings(
+        var runLine = new RunLine(Goal.RATE, Side.KAFKA_FSYNC);
+        new RunFigures(
                         Json.MAPPER.valueToTree(
                                 Map.of("run", Map.of("warmup", 20, "seconds", 80), "streams", Map.of("s", stream))),
-                        line)
+                        runLine)
                 .growth();
-        return line.get("growth");
+        return runLine.get("growth");
     }
 
     @Test
@@ -108,9 +109,9 @@ class GoalTest {
         Path page = folder.resolve("page.md");
         Files.writeString(
                 page, "Before\n<!-- Written by tools/targets plot, from here. -->\nstale\n<!-- To here. -->\nAfter");
-        List<Line> lines = Line.readAll(folder.resolve("runs.txt"));
+        List<RunLine> lines = RunLine.readAll(folder.resolve("runs.txt"));
 
-        new Page(lines).writeInto(page);
+        new ResultsPage(lines).writeInto(page);
 
         assertThat(lines.getFirst().text()).isEqualTo(printed);
         assertThat(Files.readString(page))
@@ -126,6 +127,6 @@ class GoalTest {
                         .getLength())
                 .isPositive();
         assertThat(Files.readString(plot)).doesNotContain("NaN", "Infinity");
-        assertThatThrownBy(() -> new Page(lines).writeInto(plot)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> new ResultsPage(lines).writeInto(plot)).isInstanceOf(IOException.class);
     }
 }

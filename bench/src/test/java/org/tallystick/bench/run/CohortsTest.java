@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.bench.folder.Cohort;
-import org.tallystick.bench.schedule.Layout;
+import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.WorkloadParser;
 
 class CohortsTest {
@@ -14,11 +14,11 @@ class CohortsTest {
     private static final String LIVE = "{copies: 1, split: 4}";
     private static final String RETURNING = "{copies: 2, split: 4, offline: [[1, 2]]}";
 
-    private final Layout layout =
-            new Layout(WorkloadParser.parse("""
+    private final RunLayout runLayout =
+            new RunLayout(WorkloadParser.parse("""
             {seed: 1, seconds: 9, warmup: 1, timeout: 5, streams: [{name: a, %s[%s, %s]}, {name: b, %s[%s]}]}
             """.formatted(STREAM, LIVE, RETURNING, STREAM, LIVE)));
-    private final Cohorts cohorts = new Cohorts(layout, 20, 32);
+    private final Cohorts cohorts = new Cohorts(runLayout, 20, 32);
 
     @Test
     void eachStreamAndItsReturningSubscribersGetTheProcessesThatTheirFilesNeed() {
@@ -35,11 +35,11 @@ class CohortsTest {
             List<Cohort> chosen = cohorts.choose(processes);
 
             assertThat(chosen.stream().mapToInt(Cohort::processes).sum()).isEqualTo(processes);
-            assertThat(layout.publishers())
+            assertThat(runLayout.publishers())
                     .allSatisfy(each -> assertThat(chosen)
                             .filteredOn(cohort -> cohort.holds(each))
                             .hasSize(1));
-            assertThat(layout.subscribers())
+            assertThat(runLayout.subscribers())
                     .allSatisfy(each -> assertThat(chosen)
                             .filteredOn(cohort -> cohort.holds(each))
                             .hasSize(1));

@@ -32,22 +32,22 @@ class ScheduleTest {
     @Test
     void theSeedAloneFixesEveryMessageAndHome() {
         String yaml = Workloads.yaml(SHAPE + "rate: [[0, 50]], skew: [1, 1, 1], resend: 0.1", "");
-        var first = new Layout(WorkloadParser.parse(yaml));
-        var again = new Layout(WorkloadParser.parse(yaml));
-        var other = new Layout(WorkloadParser.parse(yaml.replace("seed: 1", "seed: 2")));
+        var first = new RunLayout(WorkloadParser.parse(yaml));
+        var again = new RunLayout(WorkloadParser.parse(yaml));
+        var other = new RunLayout(WorkloadParser.parse(yaml.replace("seed: 1", "seed: 2")));
 
         assertThat(messages(again)).isNotEmpty().isEqualTo(messages(first)).isNotEqualTo(messages(other));
         assertThat(homes(again)).isEqualTo(homes(first)).isNotEqualTo(homes(other));
         assertThat(again.topics()).isEqualTo(first.topics());
     }
 
-    private static List<Integer> homes(Layout layout) {
-        return layout.publishers().stream().map(PublisherPlan::home).toList();
+    private static List<Integer> homes(RunLayout runLayout) {
+        return runLayout.publishers().stream().map(PublisherPlan::home).toList();
     }
 
     @Test
     void theRateIsFlatOutsideItsPointsLinearBetweenThemAndMayStep() {
-        List<Message> messages =
+        List<PlannedMessage> messages =
                 messages(layout(SHAPE + "rate: [[10, 1000], [30, 3000], [30, 0], [60, 0], [60, 2000], [140, 10000]]"));
 
         assertThat(between(messages, 0, 10)).isCloseTo(10_000, withinPercentage(4));
@@ -58,23 +58,24 @@ class ScheduleTest {
         assertThat(between(messages, 100, 200)).isZero();
     }
 
-    private static long between(List<Message> messages, double from, double to) {
+    private static long between(List<PlannedMessage> messages, double from, double to) {
         var interval = new Interval(from, to);
         return messages.stream()
-                .filter(message -> interval.contains(message.intendedMicros()))
+                .filter(plannedMessage -> interval.contains(plannedMessage.intendedMicros()))
                 .count();
     }
 
     @Test
     void arrivalsArePoissonAndABurstSharesItsTimeAndPublisherButNotItsPartition() {
-        List<Message> messages = messages(layout(SHAPE + "rate: [[0, 2000]], burst: 8"));
-        Collection<List<Message>> bursts = messages.stream()
-                .collect(Collectors.groupingBy(message -> List.of(message.publisher(), message.number() / 8)))
+        List<PlannedMessage> messages = messages(layout(SHAPE + "rate: [[0, 2000]], burst: 8"));
+        Collection<List<PlannedMessage>> bursts = messages.stream()
+                .collect(Collectors.groupingBy(
+                        plannedMessage -> List.of(plannedMessage.publisher(), plannedMessage.number() / 8)))
                 .values();
 
         assertThat(bursts.size()).isCloseTo(25_000, withinPercentage(3));
-        assertThat(bursts).allMatch(burst -> burst.size() == 8 && distinct(burst, Message::intendedMicros) == 1);
-        assertThat(bursts.stream().filter(burst -> distinct(burst, Message::partition) == 1))
+        assertThat(bursts).allMatch(burst -> burst.size() == 8 && distinct(burst, PlannedMessage::intendedMicros) == 1);
+        assertThat(bursts.stream().filter(burst -> distinct(burst, PlannedMessage::partition) == 1))
                 .hasSizeLessThan(5);
         long[] times = bursts.stream()
                 .mapToLong(burst -> burst.getFirst().intendedMicros())
@@ -87,22 +88,24 @@ class ScheduleTest {
         assertThat(longGaps / times.length).isCloseTo(1 / Math.E, withinPercentage(4));
     }
 
-    private static long distinct(List<Message> messages, ToLongFunction<Message> property) {
+    private static long distinct(List<PlannedMessage> messages, ToLongFunction<PlannedMessage> property) {
         return messages.stream().mapToLong(property).distinct().count();
     }
 
     @Test
     void topicsPublishersAndPartitionsEachFollowTheirOwnZipfLaw() {
-        List<Message> messages = messages(layout(SHAPE + "rate: [[0, 4000]], skew: [1, 2, 0.5]"));
-        List<Message> ofOneTopic =
-                messages.stream().filter(message -> message.partition() < 5).toList();
+        List<PlannedMessage> messages = messages(layout(SHAPE + "rate: [[0, 4000]], skew: [1, 2, 0.5]"));
+        List<PlannedMessage> ofOneTopic = messages.stream()
+                .filter(plannedMessage -> plannedMessage.partition() < 5)
+                .toList();
 
-        assertZipf(messages, message -> message.partition() / 5, 4, 1);
-        assertZipf(ofOneTopic, Message::publisher, 3, 2);
-        assertZipf(ofOneTopic, Message::partition, 5, 0.5);
+        assertZipf(messages, plannedMessage -> plannedMessage.partition() / 5, 4, 1);
+        assertZipf(ofOneTopic, PlannedMessage::publisher, 3, 2);
+        assertZipf(ofOneTopic, PlannedMessage::partition, 5, 0.5);
     }
 
-    private static void assertZipf(List<Message> messages, Function<Message, Integer> key, int count, double exponent) {
+    private static void assertZipf(
+            List<PlannedMessage> messages, Function<PlannedMessage, Integer> key, int count, double exponent) {
         List<Long> byRank =
                 messages.stream().collect(Collectors.groupingBy(key, Collectors.counting())).values().stream()
                         .sorted(Comparator.reverseOrder())
@@ -116,12 +119,12 @@ class ScheduleTest {
 
     @Test
     void sizesAndResendsAreDrawnAsStated() {
-        List<Message> messages = messages(layout("topics: 1, partitions: 1, publishers: 1, rate: [[0, 1000]], "
+        List<PlannedMessage> messages = messages(layout("topics: 1, partitions: 1, publishers: 1, rate: [[0, 1000]], "
                 + "size: [[3, 10, 11], [0, 50, 50], [1, 99, 99]], resend: 0.2, subscribers: []"));
         Map<Integer, Long> sizes =
-                messages.stream().collect(Collectors.groupingBy(Message::sizeBytes, Collectors.counting()));
+                messages.stream().collect(Collectors.groupingBy(PlannedMessage::sizeBytes, Collectors.counting()));
         var resends = messages.stream()
-                .mapToLong(Message::resendAfterMicros)
+                .mapToLong(PlannedMessage::resendAfterMicros)
                 .filter(delay -> delay >= 0)
                 .summaryStatistics();
 
@@ -136,8 +139,8 @@ class ScheduleTest {
     @Test
     void thePeakHasItsStatedClientsAndEachScaleChangesOnlyItsOwnThing() throws IOException {
         Workload peak = WorkloadParser.parse(Files.readString(Path.of("../workloads/peak.yaml")));
-        var slower = new Layout(peak.withScales(0.001, 1));
-        var fewer = new Layout(peak.withScales(0.001, 0.02));
+        var slower = new RunLayout(peak.withScales(0.001, 1));
+        var fewer = new RunLayout(peak.withScales(0.001, 0.02));
 
         assertThat(List.of(
                         slower.partitionCount(),
@@ -158,12 +161,12 @@ class ScheduleTest {
 
     @Test
     void eachCopyDealsThePartitionsByTheStatedFormula() {
-        Layout layout = layout("topics: 2, partitions: 5, publishers: 1, rate: [[0, 1]], size: [[1, 1, 1]], "
+        RunLayout runLayout = layout("topics: 2, partitions: 5, publishers: 1, rate: [[0, 1]], size: [[1, 1, 1]], "
                 + "subscribers: [{copies: 2, split: 3}, {copies: 1, split: 13}]");
 
-        assertThat(layout.subscribers()).hasSize(19);
+        assertThat(runLayout.subscribers()).hasSize(19);
         for (int j = 0; j < 10; j++) {
-            assertThat(layout.readersOf(j).stream().map(SubscriberPlan::index))
+            assertThat(runLayout.readersOf(j).stream().map(SubscriberPlan::index))
                     .containsExactly(j * 3 / 10, 3 + j * 3 / 10, 6 + j * 13 / 10);
         }
     }
@@ -171,13 +174,13 @@ class ScheduleTest {
     @Test
     void payloadsOfEverySizeCarryTheirStampAndDoNotCompressEvenTogether() {
         for (int size : List.of(0, 15, 16, 17, 1 << 20)) {
-            Payload payload = Payload.of(1, new Message(7, 99, 123_456, 0, size, -1), 42);
+            Payload payload = Payload.of(1, new PlannedMessage(7, 99, 123_456, 0, size, -1), 42);
             assertThat(payload.value()).hasSize(size);
             assertThat(payload.stamp()).isEqualTo(new Payload.Stamp(7, 42, 123_456));
         }
         ByteBuffer many = ByteBuffer.allocate(100 * 1021);
         for (int number = 0; number < 100; number++) {
-            many.put(Payload.of(1, new Message(7, number, number, 0, 1021, -1), number)
+            many.put(Payload.of(1, new PlannedMessage(7, number, number, 0, 1021, -1), number)
                     .value());
         }
         try (var deflater = new Deflater(Deflater.BEST_COMPRESSION)) {

@@ -13,36 +13,36 @@ public interface Events {
      *
      * @param atMs a time taken before the message was handed to the library
      */
-    default void sent(Message message, long atMs) {}
+    default void sent(ObservedMessage observedMessage, long atMs) {}
 
     /**
      * The library acknowledged one call of {@link #sent}.
      *
      * @param atMs a time taken after the acknowledgement arrived
      */
-    default void acknowledged(Message message, long offset, long chainHash, long atMs) {}
+    default void acknowledged(ObservedMessage observedMessage, long offset, long chainHash, long atMs) {}
 
     /** The library ended one call of {@link #sent} with an error, so the message may or may not be in the log. */
-    default void failed(Message message, String error) {}
+    default void failed(ObservedMessage observedMessage, String error) {}
 
     /** The test stopped the publisher with this send outstanding, or expected its error: no answer is owed. */
-    default void abandoned(Message message) {}
+    default void abandoned(ObservedMessage observedMessage) {}
 
     /**
      * The library ended a send with an error that its documents allow here, and the publisher's later messages go on without it.
      *
      * @param isAbsent the error says that the message is not in the log and never will be
      */
-    default void givenUp(Message message, boolean isAbsent) {}
+    default void givenUp(ObservedMessage observedMessage, boolean isAbsent) {}
 
     /** Where a message was sent, and by whom: see {@link Fingerprint#ofOrigin}. Its receipts and deliveries must say the same. */
-    default void origin(Message message, long origin) {}
+    default void origin(ObservedMessage observedMessage, long origin) {}
 
     /** The {@link #origin} that the library named with a delivery or an acknowledgement. */
-    default void attributed(Message message, long origin) {}
+    default void attributed(ObservedMessage observedMessage, long origin) {}
 
     /** The saved form of an acknowledgement's receipt. Large runs record a sample, as each takes a kilobyte or more. */
-    default void receipt(Message message, long offset, long chainHash, byte[] receipt) {}
+    default void receipt(ObservedMessage observedMessage, long offset, long chainHash, byte[] receipt) {}
 
     /**
      * A subscriber starts on a partition, or seeks. Do not call it when a subscriber merely reconnects and resumes.
@@ -52,18 +52,18 @@ public interface Events {
     default void subscribed(int subscriber, int partition, long fromOffset) {}
 
     /** The library handed this message to a subscriber. */
-    default void accepted(int subscriber, Message message, long offset, long chainHash) {}
+    default void accepted(int subscriber, ObservedMessage observedMessage, long offset, long chainHash) {}
 
     /** The library told a subscriber that the offsets before {@code resumeOffset} were deleted. */
     default void gapReported(int subscriber, int partition, long resumeOffset, long atMs) {}
 
     /** After the load: a message read from this member alone. Each partition is read in order, once per member. */
-    default void readBack(int member, Message message, long offset, long chainHash) {}
+    default void readBack(int member, ObservedMessage observedMessage, long offset, long chainHash) {}
 
     /** After the load: this member showed that the offsets before {@code resumeOffset} were deleted. */
     default void readBackGap(int member, int partition, long resumeOffset, long atMs) {}
 
-    default void fault(Fault fault) {}
+    default void fault(FaultPeriod faultPeriod) {}
 
     /** The publishers stopped waiting for answers. If this is recorded several times, the earliest counts. */
     default void ended(long atMs) {}

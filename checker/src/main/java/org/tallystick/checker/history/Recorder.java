@@ -21,14 +21,14 @@ public final class Recorder implements Events, AutoCloseable {
     private final Path path;
     // A stream rather than a channel, which would close if a recording thread were interrupted.
     private final FileOutputStream file;
-    private final Block[] blocks = new Block[Block.RUN_SHARD + 1];
+    private final EventBlock[] blocks = new EventBlock[EventBlock.RUN_SHARD + 1];
     private volatile boolean closed;
     private volatile @Nullable IOException failure;
 
     private Recorder(Path path) throws IOException {
         this.path = path;
         this.file = new FileOutputStream(Files.createFile(path).toFile());
-        Arrays.setAll(blocks, shard -> new Block());
+        Arrays.setAll(blocks, shard -> new EventBlock());
     }
 
     /** Creates {@code NAME.history} in the directory. The name must be unique in the run. */
@@ -37,54 +37,81 @@ public final class Recorder implements Events, AutoCloseable {
     }
 
     @Override
-    public void sent(Message message, long atMs) {
-        append(message, block -> block.start(Kind.SENT).message(message).number(atMs));
+    public void sent(ObservedMessage observedMessage, long atMs) {
+        append(
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.SENT)
+                        .message(observedMessage)
+                        .number(atMs));
     }
 
     @Override
-    public void acknowledged(Message message, long offset, long chainHash, long atMs) {
+    public void acknowledged(ObservedMessage observedMessage, long offset, long chainHash, long atMs) {
         append(
-                message,
-                block -> block.start(Kind.ACKNOWLEDGED)
-                        .message(message)
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.ACKNOWLEDGED)
+                        .message(observedMessage)
                         .number(offset)
                         .fingerprint(chainHash)
                         .number(atMs));
     }
 
     @Override
-    public void failed(Message message, String error) {
+    public void failed(ObservedMessage observedMessage, String error) {
         append(
-                message,
-                block -> block.start(Kind.FAILED).message(message).blob(error.getBytes(StandardCharsets.UTF_8)));
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.FAILED)
+                        .message(observedMessage)
+                        .blob(error.getBytes(StandardCharsets.UTF_8)));
     }
 
     @Override
-    public void abandoned(Message message) {
-        append(message, block -> block.start(Kind.ABANDONED).message(message));
-    }
-
-    @Override
-    public void givenUp(Message message, boolean isAbsent) {
-        append(message, block -> block.start(Kind.GIVEN_UP).message(message).number(isAbsent ? 1 : 0));
-    }
-
-    @Override
-    public void origin(Message message, long origin) {
-        append(message, block -> block.start(Kind.ORIGIN).message(message).fingerprint(origin));
-    }
-
-    @Override
-    public void attributed(Message message, long origin) {
-        append(message, block -> block.start(Kind.ATTRIBUTED).message(message).fingerprint(origin));
-    }
-
-    @Override
-    public void receipt(Message message, long offset, long chainHash, byte[] receipt) {
+    public void abandoned(ObservedMessage observedMessage) {
         append(
-                message,
-                block -> block.start(Kind.RECEIPT)
-                        .message(message)
+                observedMessage,
+                eventBlock -> eventBlock.start(EventKind.ABANDONED).message(observedMessage));
+    }
+
+    @Override
+    public void givenUp(ObservedMessage observedMessage, boolean isAbsent) {
+        append(
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.GIVEN_UP)
+                        .message(observedMessage)
+                        .number(isAbsent ? 1 : 0));
+    }
+
+    @Override
+    public void origin(ObservedMessage observedMessage, long origin) {
+        append(
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.ORIGIN)
+                        .message(observedMessage)
+                        .fingerprint(origin));
+    }
+
+    @Override
+    public void attributed(ObservedMessage observedMessage, long origin) {
+        append(
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.ATTRIBUTED)
+                        .message(observedMessage)
+                        .fingerprint(origin));
+    }
+
+    @Override
+    public void receipt(ObservedMessage observedMessage, long offset, long chainHash, byte[] receipt) {
+        append(
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(EventKind.RECEIPT)
+                        .message(observedMessage)
                         .number(offset)
                         .fingerprint(chainHash)
                         .blob(receipt));
@@ -94,46 +121,50 @@ public final class Recorder implements Events, AutoCloseable {
     public void subscribed(int subscriber, int partition, long fromOffset) {
         append(
                 shardOf(partition),
-                block -> block.start(Kind.SUBSCRIBED)
+                eventBlock -> eventBlock
+                        .start(EventKind.SUBSCRIBED)
                         .number(subscriber)
                         .number(partition)
                         .number(fromOffset));
     }
 
     @Override
-    public void accepted(int subscriber, Message message, long offset, long chainHash) {
-        read(Kind.ACCEPTED, subscriber, message, offset, chainHash);
+    public void accepted(int subscriber, ObservedMessage observedMessage, long offset, long chainHash) {
+        read(EventKind.ACCEPTED, subscriber, observedMessage, offset, chainHash);
     }
 
     @Override
     public void gapReported(int subscriber, int partition, long resumeOffset, long atMs) {
-        gap(Kind.GAP_REPORTED, subscriber, partition, resumeOffset, atMs);
+        gap(EventKind.GAP_REPORTED, subscriber, partition, resumeOffset, atMs);
     }
 
     @Override
-    public void readBack(int member, Message message, long offset, long chainHash) {
-        read(Kind.READ_BACK, member, message, offset, chainHash);
+    public void readBack(int member, ObservedMessage observedMessage, long offset, long chainHash) {
+        read(EventKind.READ_BACK, member, observedMessage, offset, chainHash);
     }
 
     @Override
     public void readBackGap(int member, int partition, long resumeOffset, long atMs) {
-        gap(Kind.READ_BACK_GAP, member, partition, resumeOffset, atMs);
+        gap(EventKind.READ_BACK_GAP, member, partition, resumeOffset, atMs);
     }
 
     @Override
-    public void fault(Fault fault) {
-        append(Block.RUN_SHARD, block -> {
-            block.start(Kind.FAULT)
-                    .number(fault.effect().ordinal())
-                    .number(fault.members().size());
-            fault.members().forEach(block::number);
-            block.number(fault.fromMs()).number(fault.toMs());
+    public void fault(FaultPeriod faultPeriod) {
+        append(EventBlock.RUN_SHARD, eventBlock -> {
+            eventBlock
+                    .start(EventKind.FAULT)
+                    .number(faultPeriod.effect().ordinal())
+                    .number(faultPeriod.members().size());
+            faultPeriod.members().forEach(eventBlock::number);
+            eventBlock.number(faultPeriod.fromMs()).number(faultPeriod.toMs());
         });
     }
 
     @Override
     public void ended(long atMs) {
-        append(Block.RUN_SHARD, block -> block.start(Kind.ENDED).number(atMs));
+        append(
+                EventBlock.RUN_SHARD,
+                eventBlock -> eventBlock.start(EventKind.ENDED).number(atMs));
     }
 
     /** Throws if any write failed, and then leaves the file marked as incomplete. */
@@ -144,14 +175,14 @@ public final class Recorder implements Events, AutoCloseable {
         }
         closed = true;
         for (int shard = 0; shard < blocks.length; shard++) {
-            Block block = blocks[shard];
-            synchronized (block) {
-                if (!block.isEmpty()) {
-                    write(block.drain(shard));
+            EventBlock eventBlock = blocks[shard];
+            synchronized (eventBlock) {
+                if (!eventBlock.isEmpty()) {
+                    write(eventBlock.drain(shard));
                 }
             }
         }
-        write(new Block().drain(Block.CLOSING));
+        write(new EventBlock().drain(EventBlock.CLOSING));
         try (file) {
             IOException failed = failure;
             if (failed != null) {
@@ -163,20 +194,22 @@ public final class Recorder implements Events, AutoCloseable {
         }
     }
 
-    private void read(Kind kind, int reader, Message message, long offset, long chainHash) {
+    private void read(EventKind eventKind, int reader, ObservedMessage observedMessage, long offset, long chainHash) {
         append(
-                message,
-                block -> block.start(kind)
+                observedMessage,
+                eventBlock -> eventBlock
+                        .start(eventKind)
                         .number(reader)
-                        .message(message)
+                        .message(observedMessage)
                         .number(offset)
                         .fingerprint(chainHash));
     }
 
-    private void gap(Kind kind, int reader, int partition, long offset, long atMs) {
+    private void gap(EventKind eventKind, int reader, int partition, long offset, long atMs) {
         append(
                 shardOf(partition),
-                block -> block.start(kind)
+                eventBlock -> eventBlock
+                        .start(eventKind)
                         .number(reader)
                         .number(partition)
                         .number(offset)
@@ -184,22 +217,22 @@ public final class Recorder implements Events, AutoCloseable {
     }
 
     private static int shardOf(int partition) {
-        return Math.floorMod(partition, Block.PARTITION_SHARDS);
+        return Math.floorMod(partition, EventBlock.PARTITION_SHARDS);
     }
 
-    private void append(Message message, Consumer<Block> event) {
-        append(shardOf(message.partition()), event);
+    private void append(ObservedMessage observedMessage, Consumer<EventBlock> event) {
+        append(shardOf(observedMessage.partition()), event);
     }
 
-    private void append(int shard, Consumer<Block> event) {
-        Block block = blocks[shard];
-        synchronized (block) {
+    private void append(int shard, Consumer<EventBlock> event) {
+        EventBlock eventBlock = blocks[shard];
+        synchronized (eventBlock) {
             if (closed) {
                 return;
             }
-            event.accept(block);
-            if (block.isFull()) {
-                write(block.drain(shard));
+            event.accept(eventBlock);
+            if (eventBlock.isFull()) {
+                write(eventBlock.drain(shard));
             }
         }
     }

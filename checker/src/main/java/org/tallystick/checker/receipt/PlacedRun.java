@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The `Placement` of docs/protocol.md: a run of one topic's partitions, and the groups that take them in turn. */
 record PlacedRun(String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups) {
-    static PlacedRun read(Input in) throws InvalidReceiptException {
+    static PlacedRun read(WireInput in) throws InvalidReceiptException {
         String topic = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
         int firstIndex = in.u32();
         int firstPartition = in.u32();

@@ -12,7 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.checker.history.Fingerprint;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 
 /** Checks a receipt against a roster, from the record up to the attestations. Thread-safe. */
 public final class ReceiptVerifier {
@@ -29,12 +29,13 @@ public final class ReceiptVerifier {
             long offset,
             long chainHash) {
         /** A history numbers partitions in its own way. The chain hash covers the partition, so that is enough. */
-        public boolean shows(Message message, long acknowledgedOffset, long acknowledgedChainHash) {
-            boolean isOfItsId = message.publisher() == publisherId || message.publisher() == Fingerprint.of(app);
+        public boolean shows(ObservedMessage observedMessage, long acknowledgedOffset, long acknowledgedChainHash) {
+            boolean isOfItsId =
+                    observedMessage.publisher() == publisherId || observedMessage.publisher() == Fingerprint.of(app);
             // An app does not know the IDs that the library draws for it. Its label and count are in the content.
             boolean isLabelled = idExpires && !isOfItsId;
-            return (isLabelled || (isOfItsId && message.sequence() == sequence))
-                    && message.content() == content
+            return (isLabelled || (isOfItsId && observedMessage.sequence() == sequence))
+                    && observedMessage.content() == content
                     && acknowledgedOffset == offset
                     && acknowledgedChainHash == chainHash;
         }
@@ -55,14 +56,14 @@ public final class ReceiptVerifier {
     private static final int MAX_STATEMENTS = 4_096;
 
     private final RosterKeys roster;
-    private final Signatures signatures = new Signatures();
+    private final SignatureChecker signatureChecker = new SignatureChecker();
 
     public ReceiptVerifier(Path rosterFile) throws IOException {
         this.roster = RosterKeys.read(rosterFile);
     }
 
     public Proven verify(byte[] receipt) throws InvalidReceiptException {
-        var in = new Input(receipt);
+        var in = new WireInput(receipt);
         require(Arrays.equals(in.raw(FIRST_LINE.length), FIRST_LINE), "its first line is wrong");
         require(in.u32() == 0, "it is from another epoch");
         Map<Integer, List<byte[]>> added = in.bool() ? readCharter(in) : Map.of();
@@ -89,45 +90,45 @@ public final class ReceiptVerifier {
                 "the record is not in the slice");
         checkAuthorship(in, appKey, in.since(sliceStart));
         byte[] credential =
-                Output.signedFor("credential", roster.exchange()).raw(appId).bytes();
+                WireOutput.signedFor("credential", roster.exchange()).raw(appId).bytes();
         require(
-                signatures.verify(roster.authorities().get(member), credential, in.signature()),
+                signatureChecker.verify(roster.authorities().get(member), credential, in.signature()),
                 "the publisher's credential is not from its member");
-        byte[] sliceDigest = Output.hash(3, in.since(sliceStart));
+        byte[] sliceDigest = WireOutput.hash(3, in.since(sliceStart));
 
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
-        Header header = readCertifiedHeader(in, added);
+        ReceiptHeader receiptHeader = readCertifiedHeader(in, added);
         byte[] slicesRoot = inBatch.rootAbove(
-                new Output().u32(recordsBefore).raw(sliceDigest).bytes());
+                new WireOutput().u32(recordsBefore).raw(sliceDigest).bytes());
         require(
-                inBatch.size() == header.sliceCount() && Arrays.equals(slicesRoot, header.slicesRoot()),
+                inBatch.size() == receiptHeader.sliceCount() && Arrays.equals(slicesRoot, receiptHeader.slicesRoot()),
                 "the slice is not in the batch");
-        require(partition == header.partition(), "the slice is for another partition than its batch");
-        require((long) recordsBefore + count <= header.recordCount(), "the slice reaches beyond its batch");
+        require(partition == receiptHeader.partition(), "the slice is for another partition than its batch");
+        require((long) recordsBefore + count <= receiptHeader.recordCount(), "the slice reaches beyond its batch");
         require(in.remaining() == 0, "bytes are left over");
         return new Proven(
                 run.topic(),
-                run.indexOf(partition, header.group()),
+                run.indexOf(partition, receiptHeader.group()),
                 roster.names().get(member),
                 Fingerprint.of(publisherId),
                 idExpires,
                 app,
                 firstSequence + inSlice.index(),
                 RecordFormat.contentOf(record),
-                header.firstOffset() + recordsBefore + inSlice.index(),
-                Fingerprint.of(header.hash()));
+                receiptHeader.firstOffset() + recordsBefore + inSlice.index(),
+                Fingerprint.of(receiptHeader.hash()));
     }
 
-    private void checkAuthorship(Input in, byte[] appKey, byte[] sliceHeader) throws InvalidReceiptException {
+    private void checkAuthorship(WireInput in, byte[] appKey, byte[] sliceHeader) throws InvalidReceiptException {
         TreePath inRequest = TreePath.read(in);
-        Output signed = Output.signedFor("request", roster.exchange())
+        WireOutput signed = WireOutput.signedFor("request", roster.exchange())
                 .u16(inRequest.size())
                 .raw(inRequest.rootAbove(sliceHeader));
-        require(signatures.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
+        require(signatureChecker.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
     }
 
-    private PlacedRun readPlacementProof(Input in) throws InvalidReceiptException {
+    private PlacedRun readPlacementProof(WireInput in) throws InvalidReceiptException {
         int start = in.position();
         PlacedRun run = PlacedRun.read(in);
         byte[] placement = in.since(start);
@@ -140,17 +141,19 @@ public final class ReceiptVerifier {
         in.u32(); // the last recovery
         in.raw(16); // the times up to which rows are removed
         in.raw(in.u32()); // and which others are
-        byte[] checkpointHash = Output.hash(8, in.since(checkpointStart));
-        Header header = readCertifiedHeader(in, Map.of());
+        byte[] checkpointHash = WireOutput.hash(8, in.since(checkpointStart));
+        ReceiptHeader receiptHeader = readCertifiedHeader(in, Map.of());
         require(
-                header.sliceCount() == 0 && Arrays.equals(header.slicesRoot(), checkpointHash),
+                receiptHeader.sliceCount() == 0 && Arrays.equals(receiptHeader.slicesRoot(), checkpointHash),
                 "the checkpoint is not in its batch");
-        require(header.partition() == 0 && header.group() == 0, "the checkpoint is not of the governance log");
+        require(
+                receiptHeader.partition() == 0 && receiptHeader.group() == 0,
+                "the checkpoint is not of the governance log");
         return run;
     }
 
     /** Returns the added group's signing keys, under its number. */
-    private Map<Integer, List<byte[]>> readCharter(Input in) throws InvalidReceiptException {
+    private Map<Integer, List<byte[]>> readCharter(WireInput in) throws InvalidReceiptException {
         int start = in.position();
         int group = in.u16();
         require(group >= roster.groups().size(), "the charter is for a founding group");
@@ -162,23 +165,24 @@ public final class ReceiptVerifier {
             in.raw(in.u16() + 2); // its host and port for peers
             in.raw(in.u16() + 2); // and for clients
         }
-        byte[] signed = Output.signedFor("charter", roster.exchange())
+        byte[] signed = WireOutput.signedFor("charter", roster.exchange())
                 .raw(in.since(start))
                 .bytes();
         require(in.u32() == roster.members(), "the charter lacks a signature for each member");
         for (byte[] authority : roster.authorities()) {
-            require(signatures.verify(authority, signed, in.signature()), "a signature of the charter is wrong");
+            require(signatureChecker.verify(authority, signed, in.signature()), "a signature of the charter is wrong");
         }
         return Map.of(group, keys);
     }
 
-    private Header readCertifiedHeader(Input in, Map<Integer, List<byte[]>> added) throws InvalidReceiptException {
+    private ReceiptHeader readCertifiedHeader(WireInput in, Map<Integer, List<byte[]>> added)
+            throws InvalidReceiptException {
         int count = in.u32();
         require(count >= 1 && count <= MAX_HEADERS, "it has no header, or too many");
-        Header first = Header.read(in);
-        Header last = first;
+        ReceiptHeader first = ReceiptHeader.read(in);
+        ReceiptHeader last = first;
         for (int i = 1; i < count; i++) {
-            Header next = Header.read(in);
+            ReceiptHeader next = ReceiptHeader.read(in);
             require(next.follows(last) && next.group() == last.group(), "a header does not follow the one before");
             last = next;
         }
@@ -190,51 +194,56 @@ public final class ReceiptVerifier {
         return first;
     }
 
-    private void checkCertificate(Input in, Header header, List<byte[]> keys) throws InvalidReceiptException {
+    private void checkCertificate(WireInput in, ReceiptHeader receiptHeader, List<byte[]> keys)
+            throws InvalidReceiptException {
         require(in.u8() == ATTEST, "the votes are not attestations");
         int leafStart = in.position();
         int partition = in.u32();
         in.u64(); // the view
         long height = in.u64();
         require(
-                Arrays.equals(in.hash(), header.hash()) && partition == header.partition() && height == header.height(),
+                Arrays.equals(in.hash(), receiptHeader.hash())
+                        && partition == receiptHeader.partition()
+                        && height == receiptHeader.height(),
                 "the certificate is for another batch");
         byte[] leaf = in.since(leafStart);
-        require(header.epoch() == roster.epoch() && !keys.isEmpty(), "the batch is of another epoch or group");
+        require(receiptHeader.epoch() == roster.epoch() && !keys.isEmpty(), "the batch is of another epoch or group");
 
         TreePath inBundle = TreePath.read(in);
         require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
-        byte[] bundleRoot =
-                inBundle.rootAbove(new Output().u16(inBundle.index()).raw(leaf).bytes());
+        byte[] bundleRoot = inBundle.rootAbove(
+                new WireOutput().u16(inBundle.index()).raw(leaf).bytes());
         var signers = new HashSet<Integer>();
         for (int entries = in.u32(); entries > 0; entries--) {
             byte[] leftOut = in.raw(in.u8());
             require(leftOut.length == 0 || leftOut[leftOut.length - 1] != 0, "a leaf set ends in a zero byte");
             require(!BitSet.valueOf(leftOut).get(inBundle.index()), "a vote leaves this batch out");
-            Output vote = new Output()
+            WireOutput vote = new WireOutput()
                     .u8(ATTEST)
                     .raw(bundleRoot)
                     .u16(inBundle.size())
                     .u8(leftOut.length)
                     .raw(leftOut);
-            require(signers.add(checkEndorsement(in, header, keys, vote.bytes())), "a member is counted twice");
+            require(signers.add(checkEndorsement(in, receiptHeader, keys, vote.bytes())), "a member is counted twice");
         }
         require(signers.size() >= roster.quorum(), "too few members attested");
     }
 
-    private int checkEndorsement(Input in, Header header, List<byte[]> keys, byte[] vote)
+    private int checkEndorsement(WireInput in, ReceiptHeader receiptHeader, List<byte[]> keys, byte[] vote)
             throws InvalidReceiptException {
         int signer = in.u8();
         require(signer < roster.members(), "a signer is not in the roster");
         TreePath inEnvelope = TreePath.read(in);
         require(inEnvelope.size() <= MAX_STATEMENTS, "an envelope is too large");
-        Output signed = Output.signedFor("envelope", roster.exchange())
-                .u32(header.epoch())
-                .u16(header.group())
+        WireOutput signed = WireOutput.signedFor("envelope", roster.exchange())
+                .u32(receiptHeader.epoch())
+                .u16(receiptHeader.group())
                 .u8(signer)
                 .u16(inEnvelope.size())
                 .raw(inEnvelope.rootAbove(vote));
-        require(signatures.verify(keys.get(signer), signed.bytes(), in.signature()), "a member's signature is wrong");
+        require(
+                signatureChecker.verify(keys.get(signer), signed.bytes(), in.signature()),
+                "a member's signature is wrong");
         return signer;
     }
 }

@@ -17,7 +17,7 @@ final class RecordFormat {
 
     /** Returns {@link Fingerprint#ofContent}. */
     static long contentOf(byte[] record) throws InvalidReceiptException {
-        var body = new Input(unpack(new Input(record)));
+        var body = new WireInput(unpack(new WireInput(record)));
         if (body.bool()) {
             body.raw(8); // the timestamp
         }
@@ -31,7 +31,7 @@ final class RecordFormat {
         return Fingerprint.ofContent(key, value);
     }
 
-    private static byte[] unpack(Input in) throws InvalidReceiptException {
+    private static byte[] unpack(WireInput in) throws InvalidReceiptException {
         int compression = in.u8();
         if (compression == 0) {
             return in.raw(in.remaining());
@@ -52,7 +52,7 @@ final class RecordFormat {
         }
     }
 
-    private static byte @Nullable [] optionalBytes(Input in) throws InvalidReceiptException {
+    private static byte @Nullable [] optionalBytes(WireInput in) throws InvalidReceiptException {
         return in.bool() ? in.raw(in.u32()) : null;
     }
 }

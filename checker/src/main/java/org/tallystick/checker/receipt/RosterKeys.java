@@ -13,7 +13,7 @@ import java.util.List;
 record RosterKeys(byte[] exchange, int epoch, List<String> names, List<byte[]> authorities, List<List<byte[]>> groups) {
     static RosterKeys read(Path file) throws IOException {
         JsonNode roster = new ObjectMapper().readTree(file.toFile());
-        var founding = new Output().text(roster.required("name").asText());
+        var founding = new WireOutput().text(roster.required("name").asText());
         JsonNode members = roster.required("members");
         founding.u32(members.size());
         members.forEach(
@@ -33,7 +33,7 @@ record RosterKeys(byte[] exchange, int epoch, List<String> names, List<byte[]> a
         }
         byte[] exchange = hex(roster, "exchange");
         int epoch = roster.required("epoch").asInt();
-        if (epoch == 0 && !Arrays.equals(exchange, Output.hash(5, founding.bytes()))) {
+        if (epoch == 0 && !Arrays.equals(exchange, WireOutput.hash(5, founding.bytes()))) {
             throw new IOException(file + " names an exchange that is not the hash of its members and keys.");
         }
         return new RosterKeys(

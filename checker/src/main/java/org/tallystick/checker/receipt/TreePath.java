@@ -9,19 +9,19 @@ import java.util.List;
 record TreePath(int index, int size, List<Sibling> siblings) {
     record Sibling(byte[] hash, boolean isLeft) {}
 
-    static TreePath read(Input in) throws InvalidReceiptException {
+    static TreePath read(WireInput in) throws InvalidReceiptException {
         return read(in, in.u16(), in.u16());
     }
 
     /** A `LongPath` in the tree of placements, whose size is a `u32`. */
-    static TreePath readLong(Input in) throws InvalidReceiptException {
+    static TreePath readLong(WireInput in) throws InvalidReceiptException {
         long index = in.u64();
         long size = in.u64();
         require(index <= Integer.MAX_VALUE && size <= Integer.MAX_VALUE, "a path's tree is too large");
         return read(in, (int) index, (int) size);
     }
 
-    private static TreePath read(Input in, int index, int size) throws InvalidReceiptException {
+    private static TreePath read(WireInput in, int index, int size) throws InvalidReceiptException {
         require(index < size, "a path's index lies outside its tree");
         var siblings = new ArrayList<Sibling>();
         readSiblings(in, index, size, siblings);
@@ -29,7 +29,7 @@ record TreePath(int index, int size, List<Sibling> siblings) {
     }
 
     /** Follows the RFC's recursive definition: a tree splits at the largest power of two below its size. */
-    private static void readSiblings(Input in, int index, int size, List<Sibling> siblings)
+    private static void readSiblings(WireInput in, int index, int size, List<Sibling> siblings)
             throws InvalidReceiptException {
         if (size == 1) {
             return;
@@ -44,9 +44,11 @@ record TreePath(int index, int size, List<Sibling> siblings) {
     }
 
     byte[] rootAbove(byte[] leafData) {
-        byte[] node = Output.hash(0, leafData);
+        byte[] node = WireOutput.hash(0, leafData);
         for (Sibling sibling : siblings) {
-            node = sibling.isLeft() ? Output.hash(1, sibling.hash(), node) : Output.hash(1, node, sibling.hash());
+            node = sibling.isLeft()
+                    ? WireOutput.hash(1, sibling.hash(), node)
+                    : WireOutput.hash(1, node, sibling.hash());
         }
         return node;
     }

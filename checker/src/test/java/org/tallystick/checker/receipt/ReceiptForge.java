@@ -42,13 +42,13 @@ final class ReceiptForge {
 
     ReceiptForge(String name) {
         this.name = name;
-        var founding = new Output().text(name).u32(MEMBERS);
+        var founding = new WireOutput().text(name).u32(MEMBERS);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> founding.text("m" + member).raw(publicKey(50 + member)));
         founding.u32(1);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> founding.raw(publicKey(member)).raw(new byte[32]));
-        this.exchange = Output.hash(5, founding.bytes());
+        this.exchange = WireOutput.hash(5, founding.bytes());
     }
 
     Path writeRoster(Path file) throws IOException {
@@ -64,18 +64,18 @@ final class ReceiptForge {
 
     /** Every tree has two leaves and ours is the second, so this is sequence number 5 at offset 40 + 3 + 1. */
     byte[] receipt() {
-        byte[] record = new Output()
+        byte[] record = new WireOutput()
                 .raw(HexFormat.of().parseHex("000000000001"))
                 .u32(VALUE.length)
                 .raw(VALUE)
                 .bytes();
-        byte[] appId = new Output()
+        byte[] appId = new WireOutput()
                 .u8(1)
                 .text(APP)
                 .raw(publicKey(APP_KEY))
                 .raw(new byte[32])
                 .bytes();
-        byte[] sliceHeader = new Output()
+        byte[] sliceHeader = new WireOutput()
                 .raw(appId)
                 .raw(u64(0))
                 .raw(u64(0))
@@ -85,19 +85,19 @@ final class ReceiptForge {
                 .u16(2)
                 .raw(root(record))
                 .bytes();
-        byte[] request = Output.signedFor("request", exchange)
+        byte[] request = WireOutput.signedFor("request", exchange)
                 .u16(2)
                 .raw(root(sliceHeader))
                 .bytes();
-        byte[] slice = new Output()
+        byte[] slice = new WireOutput()
                 .raw(sliceHeader)
                 .raw(path())
                 .raw(sign(authorKey, request))
                 .raw(sign(
                         issuerKey,
-                        Output.signedFor("credential", exchange).raw(appId).bytes()))
+                        WireOutput.signedFor("credential", exchange).raw(appId).bytes()))
                 .bytes();
-        var out = new Output().raw("tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII));
+        var out = new WireOutput().raw("tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII));
         out.u32(0)
                 .u8(0)
                 .raw(placementProof())
@@ -109,10 +109,11 @@ final class ReceiptForge {
                 .raw(path())
                 .u32(1 + descendants);
 
-        byte[] slicesRoot = root(new Output().u32(3).raw(Output.hash(3, slice)).bytes());
+        byte[] slicesRoot =
+                root(new WireOutput().u32(3).raw(WireOutput.hash(3, slice)).bytes());
         byte[] hash = new byte[32];
         for (int i = 0; i <= descendants; i++) {
-            byte[] header = new Output()
+            byte[] header = new WireOutput()
                     .u16(i == 0 ? 0 : descendantGroup)
                     .u32(epoch)
                     .u32(PARTITION)
@@ -126,7 +127,7 @@ final class ReceiptForge {
                     .raw(hash)
                     .bytes();
             out.raw(header);
-            hash = Output.hash(2, header);
+            hash = WireOutput.hash(2, header);
         }
 
         return out.raw(certificate(PARTITION, 10 + descendants + leafHeightError, hash, signers))
@@ -135,7 +136,7 @@ final class ReceiptForge {
 
     /** The topic has four partitions, of which ours is the second unless the test moves it. */
     private byte[] placementProof() {
-        byte[] placement = new Output()
+        byte[] placement = new WireOutput()
                 .text(TOPIC)
                 .u32(0)
                 .u32(firstPartition)
@@ -143,7 +144,7 @@ final class ReceiptForge {
                 .u32(1)
                 .u16(hostingGroup)
                 .bytes();
-        byte[] checkpoint = new Output()
+        byte[] checkpoint = new WireOutput()
                 .raw(new byte[304])
                 .u32(placements)
                 .raw(root(placement))
@@ -152,7 +153,7 @@ final class ReceiptForge {
                 .u32(1)
                 .u8(5)
                 .bytes();
-        byte[] header = new Output()
+        byte[] header = new WireOutput()
                 .u16(0)
                 .u32(0)
                 .u32(checkpointPartition)
@@ -162,10 +163,10 @@ final class ReceiptForge {
                 .u16(0)
                 .raw(u64(1_000))
                 .raw(u64(1))
-                .raw(Output.hash(8, checkpoint))
+                .raw(WireOutput.hash(8, checkpoint))
                 .raw(new byte[32])
                 .bytes();
-        return new Output()
+        return new WireOutput()
                 .raw(placement)
                 .raw(u64(1))
                 .raw(u64(2))
@@ -173,7 +174,7 @@ final class ReceiptForge {
                 .raw(checkpoint)
                 .u32(1)
                 .raw(header)
-                .raw(soundCertificate(checkpointPartition, Output.hash(2, header)))
+                .raw(soundCertificate(checkpointPartition, WireOutput.hash(2, header)))
                 .bytes();
     }
 
@@ -183,23 +184,23 @@ final class ReceiptForge {
     }
 
     private byte[] certificate(int partition, int height, byte[] hash, List<Integer> voters) {
-        var out = new Output();
-        byte[] leaf = new Output()
+        var out = new WireOutput();
+        byte[] leaf = new WireOutput()
                 .u32(partition)
                 .raw(u64(0))
                 .raw(u64(height))
                 .raw(hash)
                 .bytes();
-        byte[] vote = new Output()
+        byte[] vote = new WireOutput()
                 .u8(phase)
-                .raw(root(new Output().u16(1).raw(leaf).bytes()))
+                .raw(root(new WireOutput().u16(1).raw(leaf).bytes()))
                 .u16(2)
                 .u8(leftOut.length)
                 .raw(leftOut)
                 .bytes();
         out.u8(phase).raw(leaf).raw(path()).u32(voters.size());
         for (int signer : voters) {
-            byte[] envelope = Output.signedFor("envelope", exchange)
+            byte[] envelope = WireOutput.signedFor("envelope", exchange)
                     .u32(epoch)
                     .u16(0)
                     .u8(signer)
@@ -216,26 +217,26 @@ final class ReceiptForge {
     }
 
     private static byte[] u64(int value) {
-        return new Output().u32(0).u32(value).bytes();
+        return new WireOutput().u32(0).u32(value).bytes();
     }
 
     private static byte[] path() {
-        return new Output().u16(1).u16(2).raw(new byte[32]).bytes();
+        return new WireOutput().u16(1).u16(2).raw(new byte[32]).bytes();
     }
 
     private static byte[] root(byte[] secondLeaf) {
-        return Output.hash(1, new byte[32], Output.hash(0, secondLeaf));
+        return WireOutput.hash(1, new byte[32], WireOutput.hash(0, secondLeaf));
     }
 
     private static byte[] publicKey(int owner) {
         byte[] key = new byte[32];
-        Ed25519.generatePublicKey(Output.hash(owner), 0, key, 0);
+        Ed25519.generatePublicKey(WireOutput.hash(owner), 0, key, 0);
         return key;
     }
 
     private static byte[] sign(int owner, byte[] message) {
         byte[] signature = new byte[64];
-        Ed25519.sign(Output.hash(owner), 0, message, 0, message.length, signature, 0);
+        Ed25519.sign(WireOutput.hash(owner), 0, message, 0, message.length, signature, 0);
         return signature;
     }
 }

@@ -12,17 +12,17 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.checker.Checker;
-import org.tallystick.checker.Rules;
+import org.tallystick.checker.CheckRules;
+import org.tallystick.checker.HistoryChecker;
 import org.tallystick.checker.Violation;
 import org.tallystick.checker.history.Fingerprint;
-import org.tallystick.checker.history.Message;
+import org.tallystick.checker.history.ObservedMessage;
 import org.tallystick.checker.history.Recorder;
 
 /** Wrong receipts are refused. That the real system's receipts pass is shown by the acceptance module. */
 class ReceiptVerifierTest {
-    private static final Message MESSAGE =
-            new Message(0, Fingerprint.of(ReceiptForge.APP), 5, Fingerprint.of(ReceiptForge.VALUE));
+    private static final ObservedMessage MESSAGE =
+            new ObservedMessage(0, Fingerprint.of(ReceiptForge.APP), 5, Fingerprint.of(ReceiptForge.VALUE));
 
     @TempDir
     Path directory;
@@ -108,7 +108,7 @@ class ReceiptVerifierTest {
         // With key and R neutral and S = 0, the verification equation holds for every message.
         byte[] neutral = new byte[32];
         neutral[0] = 1;
-        assertThat(new Signatures().verify(neutral, ReceiptForge.VALUE, Arrays.copyOf(neutral, 64)))
+        assertThat(new SignatureChecker().verify(neutral, ReceiptForge.VALUE, Arrays.copyOf(neutral, 64)))
                 .isFalse();
     }
 
@@ -121,16 +121,17 @@ class ReceiptVerifierTest {
 
             recorder.receipt(MESSAGE, 45, chainHash, receipt);
             recorder.receipt(MESSAGE, 44, chainHash + 1, receipt);
-            recorder.receipt(new Message(0, 1, 5, MESSAGE.content()), 44, chainHash, receipt);
-            recorder.receipt(new Message(0, MESSAGE.publisher(), 4, MESSAGE.content()), 44, chainHash, receipt);
-            recorder.receipt(new Message(0, MESSAGE.publisher(), 5, 666), 44, chainHash, receipt);
+            recorder.receipt(new ObservedMessage(0, 1, 5, MESSAGE.content()), 44, chainHash, receipt);
+            recorder.receipt(new ObservedMessage(0, MESSAGE.publisher(), 4, MESSAGE.content()), 44, chainHash, receipt);
+            recorder.receipt(new ObservedMessage(0, MESSAGE.publisher(), 5, 666), 44, chainHash, receipt);
             forge.signers = List.of(0, 1);
             recorder.receipt(MESSAGE, 44, chainHash, forge.receipt());
         }
 
-        var verdict = Checker.judge(directory, Rules.forMembers(7).withRoster(roster));
-        assertThat(verdict.violations()).isEqualTo(Map.of(Violation.BAD_RECEIPT, 6L));
-        assertThat(verdict.receiptsVerified()).isEqualTo(1);
+        var historyVerdict =
+                HistoryChecker.judge(directory, CheckRules.forMembers(7).withRoster(roster));
+        assertThat(historyVerdict.violations()).isEqualTo(Map.of(Violation.BAD_RECEIPT, 6L));
+        assertThat(historyVerdict.receiptsVerified()).isEqualTo(1);
     }
 
     @Test
@@ -143,17 +144,19 @@ class ReceiptVerifierTest {
                 Fingerprint.ofOrigin(ReceiptForge.TOPIC, 1, "m2", ReceiptForge.APP));
         try (var recorder = Recorder.create(directory, "load")) {
             for (int partition = 0; partition < origins.size(); partition++) {
-                var message = new Message(partition, MESSAGE.publisher(), MESSAGE.sequence(), MESSAGE.content());
-                recorder.sent(message, 1_000);
-                recorder.abandoned(message);
-                recorder.origin(message, origins.get(partition));
-                recorder.receipt(message, 44, chainHash, receipt);
+                var observedMessage =
+                        new ObservedMessage(partition, MESSAGE.publisher(), MESSAGE.sequence(), MESSAGE.content());
+                recorder.sent(observedMessage, 1_000);
+                recorder.abandoned(observedMessage);
+                recorder.origin(observedMessage, origins.get(partition));
+                recorder.receipt(observedMessage, 44, chainHash, receipt);
             }
         }
 
-        var verdict = Checker.judge(directory, Rules.forMembers(7).withRoster(roster));
-        assertThat(verdict.violations()).isEqualTo(Map.of(Violation.WRONG_ORIGIN, 2L));
-        assertThat(verdict.violationsByPartition()).containsOnlyKeys(1, 2);
+        var historyVerdict =
+                HistoryChecker.judge(directory, CheckRules.forMembers(7).withRoster(roster));
+        assertThat(historyVerdict.violations()).isEqualTo(Map.of(Violation.WRONG_ORIGIN, 2L));
+        assertThat(historyVerdict.violationsByPartition()).containsOnlyKeys(1, 2);
     }
 
     private void expectRefusal(String why, Consumer<ReceiptForge> flaw) {

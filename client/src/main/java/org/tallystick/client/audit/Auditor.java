@@ -41,7 +41,7 @@ public final class Auditor {
     private record Node(int group, int member) {}
 
     private final Supplier<Roster> rosters;
-    private final Members members;
+    private final MemberQueries memberQueries;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final ProofCache proofs = new ProofCache(signatures);
 
@@ -49,9 +49,9 @@ public final class Auditor {
     private final Set<Node> late = ConcurrentHashMap.newKeySet();
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
 
-    public Auditor(Supplier<Roster> rosters, Members members) {
+    public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
         this.rosters = rosters;
-        this.members = members;
+        this.memberQueries = memberQueries;
     }
 
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
@@ -59,7 +59,7 @@ public final class Auditor {
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
         forEach(logs, log -> ends.put(log, provenHeight(log, report)));
         ends.values().forEach(report::expect);
-        forEach(logs, log -> new Comparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
+        forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
                 + " could not be audited to the end: " + why + "."));
     }
@@ -80,7 +80,8 @@ public final class Auditor {
             OutputStream out,
             AuditReport report)
             throws IOException, InterruptedException {
-        return new Export(this, log, placement, fromOffset, endOffset, report).writeTo(out, provenHeight(log, report));
+        return new Exporter(this, log, placement, fromOffset, endOffset, report)
+                .writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {
@@ -120,7 +121,7 @@ public final class Auditor {
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
                 }
-            } catch (Copy.Flaw flaw) {
+            } catch (MemberCopy.Flaw flaw) {
                 onFlaw(log, member, flaw, report);
             }
         }
@@ -131,29 +132,29 @@ public final class Auditor {
         return height;
     }
 
-    private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws Copy.Flaw {
+    private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
         try {
             if (proof != null) {
                 verifierOf(log).verify(proof);
             }
             return proof == null ? 0 : proof.header().height();
         } catch (InvalidProofException e) {
-            throw new Copy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
+            throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
         }
     }
 
-    ToClient await(AuditedLog log, int member, LongFunction<ToNode> question) throws Copy.Flaw {
+    ToClient await(AuditedLog log, int member, LongFunction<ToNode> question) throws MemberCopy.Flaw {
         try {
-            return members.ask(log.group(), member, question).join();
+            return memberQueries.ask(log.group(), member, question).join();
         } catch (CompletionException e) {
             String why =
                     String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
             silent.putIfAbsent(new Node(log.group(), member), "asked about " + log.name() + ", " + why);
-            throw new Copy.Flaw("gave no usable answer: " + why, true);
+            throw new MemberCopy.Flaw("gave no usable answer: " + why, true);
         }
     }
 
-    void onFlaw(AuditedLog log, int member, Copy.Flaw flaw, AuditReport report) {
+    void onFlaw(AuditedLog log, int member, MemberCopy.Flaw flaw, AuditReport report) {
         var node = new Node(log.group(), member);
         if (flaw.isAbsence) {
             late.add(node);

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
@@ -17,7 +17,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -36,42 +36,42 @@ public final class ClientEngine {
     /** What {@link #finishTurn} returns when only an input can give the client work. */
     public static final long NEVER = Long.MAX_VALUE;
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Routes routes;
-    private final Topics topics;
+    private final TopicDirectory topicDirectory;
 
     public ClientEngine(Identity identity, ClientOptions options, Network network, RandomGenerator random) {
-        this.context = new Context(identity, options, network, random);
-        this.routes = new Routes(context);
-        this.topics = new Topics(context, routes);
+        this.clientContext = new ClientContext(identity, options, network, random);
+        this.routes = new Routes(clientContext);
+        this.topicDirectory = new TopicDirectory(clientContext, routes);
     }
 
     /** The monotonic time drives timers. The wall clock only numbers a publisher's session. */
     public void setTime(long monotonicMicros, long wallMillis) {
-        context.agenda.advanceTo(monotonicMicros);
-        context.wallMillis = wallMillis;
+        clientContext.scheduler.advanceTo(monotonicMicros);
+        clientContext.wallMillis = wallMillis;
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
-        return context.agenda.run();
+        return clientContext.scheduler.run();
     }
 
     public PublisherEngine newPublisher(PublisherOptions options) {
         return newPublisher(options, bytes -> {});
     }
 
-    /** @param onReleased gets each message's {@link Pending#costBytes} once the engine has let go of it */
+    /** @param onReleased gets each message's {@link PendingMessage#costBytes} once the engine has let go of it */
     public PublisherEngine newPublisher(PublisherOptions options, IntConsumer onReleased) {
         // Deriving the keys takes as long as dozens of publishes, so the first message should not pay for it.
-        if (context.roster.groups().size() == 1) {
-            context.tagKeys(0);
+        if (clientContext.roster.groups().size() == 1) {
+            clientContext.tagKeys(0);
         }
-        return new PublisherEngine(context, routes, topics, options, onReleased);
+        return new PublisherEngine(clientContext, routes, topicDirectory, options, onReleased);
     }
 
     public SubscriberEngine newSubscriber(MessageHandler handler) {
-        return new SubscriberEngine(context, routes, topics, handler);
+        return new SubscriberEngine(clientContext, routes, topicDirectory, handler);
     }
 
     /** @throws MalformedException if the name or the count is not allowed */
@@ -84,24 +84,24 @@ public final class ClientEngine {
     }
 
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
-        return topics.create(command);
+        return topicDirectory.create(command);
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */
-    public CompletableFuture<Extension> proveExtension(Position saved) {
-        var result = new CompletableFuture<Extension>();
+    public CompletableFuture<ExtensionProof> proveExtension(Position saved) {
+        var result = new CompletableFuture<ExtensionProof>();
         int index = saved.topicPartition().partition();
-        topics.find(
+        topicDirectory.find(
                 saved.topicPartition().topic(),
-                context.requestDeadline(),
+                clientContext.requestDeadline(),
                 topic -> {
                     if (index >= topic.partitionCount()) {
-                        result.completeExceptionally(Topics.noSuchPartition(topic, index));
+                        result.completeExceptionally(TopicDirectory.noSuchPartition(topic, index));
                         return;
                     }
-                    var newest = new ProvenCheckpoint(context, topic.partitionId(index), saved);
-                    Survey.run(
-                            context,
+                    var newest = new ProvenCheckpoint(clientContext, topic.partitionId(index), saved);
+                    QuorumQuery.run(
+                            clientContext,
                             routes.main(topic.groupOf(index)),
                             newest,
                             answers -> newest.conclude(saved, answers, result));
@@ -111,17 +111,17 @@ public final class ClientEngine {
     }
 
     public LogQueries queries() {
-        return new LogQueries(context, routes, topics);
+        return new LogQueries(clientContext, routes, topicDirectory);
     }
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.find(
+        topicDirectory.find(
                 name,
-                context.requestDeadline(),
+                clientContext.requestDeadline(),
                 topic -> {
                     // Seven key agreements, which would otherwise fall to the first message.
-                    topic.groups().forEach(context::tagKeys);
+                    topic.groups().forEach(clientContext::tagKeys);
                     result.complete(topic);
                 },
                 result::completeExceptionally);
@@ -130,7 +130,7 @@ public final class ClientEngine {
 
     /** Completes with the roster once the group is in it. */
     public CompletableFuture<Roster> addGroup(Charter charter) {
-        return topics.addGroup(charter);
+        return topicDirectory.addGroup(charter);
     }
 
     /** One member's answer to one question, unverified. It fails if the member gives none that can be decoded. */
@@ -139,33 +139,33 @@ public final class ClientEngine {
         Link link = routes.main(group).linkTo(member);
         link.ask(question, answer -> {
             if (answer == null) {
-                context.fail(result, new ClientException(Failure.TIMED_OUT, link.failure));
+                clientContext.fail(result, new ClientException(Failure.TIMED_OUT, link.failure));
             } else {
-                context.complete(result, answer);
+                clientContext.complete(result, answer);
             }
         });
         return result;
     }
 
     /** Hands evidence to every member of its group, and says how many have taken it. */
-    public CompletableFuture<Integer> report(Case found) {
+    public CompletableFuture<Integer> report(ProvenOffence found) {
         var result = new CompletableFuture<Integer>();
-        context.forks.report(routes.main(found.evidence().group()), found, result::complete);
+        clientContext.forkReporter.report(routes.main(found.evidence().group()), found, result::complete);
         return result;
     }
 
-    public Motions motions() {
-        return new Motions(context, topics);
+    public AdminEngine admin() {
+        return new AdminEngine(clientContext, topicDirectory);
     }
 
     public CompletableFuture<TopicList> listTopics() {
-        return topics.list();
+        return topicDirectory.list();
     }
 
     /** Every node's word about itself, by group and then by member. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
         var result = CompletableFuture.completedFuture(List.<MemberStatus>of());
-        for (int group = 0; group < context.roster.groups().size(); group++) {
+        for (int group = 0; group < clientContext.roster.groups().size(); group++) {
             result = result.thenCombine(
                     statusOf(group, withViews),
                     (earlier, more) ->
@@ -177,8 +177,8 @@ public final class ClientEngine {
     public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         var result = new CompletableFuture<List<MemberStatus>>();
         var answers = new TreeMap<Integer, NodeStatus>();
-        Survey.run(
-                context,
+        QuorumQuery.run(
+                clientContext,
                 routes.main(group),
                 id -> new ToNode.StatusQuery(id, withViews),
                 (member, answer) -> {
@@ -187,10 +187,10 @@ public final class ClientEngine {
                     }
                     return answers.containsKey(member);
                 },
-                context.members().size(),
-                count -> result.complete(context.members().stream()
-                        .map(member ->
-                                new MemberStatus(group, member, context.roster.memberName(member), answers.get(member)))
+                clientContext.members().size(),
+                count -> result.complete(clientContext.members().stream()
+                        .map(member -> new MemberStatus(
+                                group, member, clientContext.roster.memberName(member), answers.get(member)))
                         .toList()));
         return result;
     }
@@ -201,16 +201,16 @@ public final class ClientEngine {
     }
 
     public void reconnect() {
-        if (!context.isClosed) {
+        if (!clientContext.isClosed) {
             routes.reconnect();
         }
     }
 
     /** Fails whatever is unfinished. Take one more turn, so that the futures hear of it. */
     public void close() {
-        context.isClosed = true;
-        List.copyOf(context.closers).forEach(Runnable::run);
-        topics.close();
+        clientContext.isClosed = true;
+        List.copyOf(clientContext.closers).forEach(Runnable::run);
+        topicDirectory.close();
         routes.disconnect();
     }
 }

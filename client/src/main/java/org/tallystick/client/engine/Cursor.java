@@ -19,14 +19,14 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it. */
 final class Cursor {
     final TopicPartition name;
     final int partition;
-    final Feed feed;
+    final Fetcher fetcher;
 
     /** Where it began, if that is known exactly. */
     @Nullable
@@ -48,7 +48,7 @@ final class Cursor {
     boolean isSubscribed;
     int refusals;
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Start start;
 
     /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
@@ -68,9 +68,9 @@ final class Cursor {
     /** What a recovery kept of the partition, if f + 1 members have said so. */
     private @Nullable KeptHead kept;
 
-    Cursor(Context context, Feed feed, TopicPartition name, int partition, Start start) {
-        this.context = context;
-        this.feed = feed;
+    Cursor(ClientContext clientContext, Fetcher fetcher, TopicPartition name, int partition, Start start) {
+        this.clientContext = clientContext;
+        this.fetcher = fetcher;
         this.name = name;
         this.partition = partition;
         this.start = start;
@@ -139,7 +139,7 @@ final class Cursor {
     }
 
     private void startAtGenesis() {
-        startAt(ChainHead.genesis(context.roster.exchange(), partition));
+        startAt(ChainHead.genesis(clientContext.roster.exchange(), partition));
     }
 
     void startAtLandmark(ChainHead proven, long recovery, @Nullable KeptHead agreed) {
@@ -175,14 +175,14 @@ final class Cursor {
      *     up what was read
      */
     void verify(CertifiedRange range, int server) throws InvalidProofException {
-        long recovery = Succession.recoveryOf(range.certificate().leaf().view());
+        long recovery = LeaderSchedule.recoveryOf(range.certificate().leaf().view());
         if (recovery > lastRecovery
                 && head != null
                 && range.partition() == partition
                 && range.first().height() == height + 1
                 && !head.isFollowedBy(range.first().header())) {
             // The server is right, so another member would be no help.
-            context.verifier.verify(range);
+            clientContext.verifier.verify(range);
             throw diverged(Position.after(name, head));
         }
         verifyIsKept(range.certificate().leaf());
@@ -197,8 +197,8 @@ final class Cursor {
     void verifyIsKept(Leaf certified) throws InvalidProofException {
         KeptHead known = kept;
         if (known != null && known.givesUp(certified)) {
-            var again = new ProvenHead(context, partition);
-            Survey.run(context, feed.route, again, answers -> {
+            var again = new ProvenHead(clientContext, partition);
+            QuorumQuery.run(clientContext, fetcher.route, again, answers -> {
                 KeptHead later = again.kept();
                 if (later != null && later.recovery() > known.recovery()) {
                     kept = later;
@@ -209,17 +209,17 @@ final class Cursor {
     }
 
     private void verifyIsNext(CertifiedRange range, int server) throws InvalidProofException {
-        if (head != null && context.options.checksFewSignatures()) {
-            context.verifier.verifyServedAfter(head, range, server);
+        if (head != null && clientContext.options.checksFewSignatures()) {
+            clientContext.verifier.verifyServedAfter(head, range, server);
             return;
         }
         if (head != null) {
-            context.verifier.verifyAfter(head, range);
+            clientContext.verifier.verifyAfter(head, range);
             return;
         }
         Batch first = range.first();
         check(first.height() == height + 1, "the batches do not start where they were asked to");
-        context.verifier.verify(range);
+        clientContext.verifier.verify(range);
         if (!(start instanceof Position position)) {
             check(wantsNothingUpTo(first.head()), "it skipped the place that was asked for");
         } else if (!first.head().equals(position.batch()) || first.header().firstOffset() > nextOffset) {
@@ -234,7 +234,7 @@ final class Cursor {
      * @throws ClientException if they do not join on, which takes more liars than the exchange tolerates
      */
     @Nullable
-    Unpacker advance(List<Batch> batches, Message.Source source) {
+    MessageIterator advance(List<Batch> batches, Message.Source source) {
         refusals = 0;
         int next = 0;
         while (next < batches.size() && batches.get(next).height() <= height) {
@@ -250,8 +250,9 @@ final class Cursor {
         while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
             next++;
         }
-        Unpacker wanted =
-                next == batches.size() ? null : new Unpacker(context.roster, name, batches, next, nextOffset, source);
+        MessageIterator wanted = next == batches.size()
+                ? null
+                : new MessageIterator(clientContext.roster, name, batches, next, nextOffset, source);
         startAt(batches.get(batches.size() - 1).head());
         return wanted;
     }
@@ -266,7 +267,7 @@ final class Cursor {
         check(
                 proof.partition() == partition && trim.height() > askedAfter,
                 "it says that data has expired which its own checkpoint keeps");
-        context.verifier.verify(proof);
+        clientContext.verifier.verify(proof);
         if (trim.height() <= height) {
             return Optional.empty();
         }

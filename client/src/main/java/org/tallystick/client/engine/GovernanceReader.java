@@ -21,12 +21,12 @@ import org.tallystick.ledger.wire.ToNode;
  * Replays the governance log while somebody waits for something in it. What is there needs only its certificate. That
  * something is not there takes a quorum of members, because one member may lag or lie.
  */
-final class GovernanceReader implements Traffic {
+final class GovernanceReader implements RouteUser {
     private static final int PARTITION = Catalog.GOVERNANCE_PARTITION;
-    private static final long CHECK_MICROS = 250 * Agenda.MILLIS;
-    private static final long RESURVEY_MICROS = 2 * Agenda.SECONDS;
-    private static final long PATIENCE_MICROS = 2 * Agenda.SECONDS;
-    private static final long FORGET_MICROS = 5 * Agenda.SECONDS;
+    private static final long CHECK_MICROS = 250 * Scheduler.MILLIS;
+    private static final long RESURVEY_MICROS = 2 * Scheduler.SECONDS;
+    private static final long PATIENCE_MICROS = 2 * Scheduler.SECONDS;
+    private static final long FORGET_MICROS = 5 * Scheduler.SECONDS;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** How sure a wait must be that nothing more is coming before it gives up. */
@@ -67,13 +67,13 @@ final class GovernanceReader implements Traffic {
         }
     }
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Route route;
     private final List<Wait> waits = new ArrayList<>();
-    private final Agenda.Chore advance;
-    private final Agenda.Alarm check;
-    private final Agenda.Alarm forget;
-    private final Patience patience;
+    private final Scheduler.DeferredTask advance;
+    private final Scheduler.Alarm check;
+    private final Scheduler.Alarm forget;
+    private final DoublingTimeout doublingTimeout;
     private Catalog catalog;
     /** The ranges that the catalog was made from, once somebody has asked for them. */
     private @Nullable List<CertifiedRange> history;
@@ -91,14 +91,14 @@ final class GovernanceReader implements Traffic {
     private long progressAtMicros;
     private long nextSurveyAtMicros = Long.MIN_VALUE;
 
-    GovernanceReader(Context context, Route route) {
-        this.context = context;
+    GovernanceReader(ClientContext clientContext, Route route) {
+        this.clientContext = clientContext;
         this.route = route;
-        this.catalog = new Catalog(context.roster);
-        this.advance = context.agenda.chore(this::advance);
-        this.check = context.agenda.alarm(this::advance);
-        this.forget = context.agenda.alarm(this::forget);
-        this.patience = new Patience(context.agenda, PATIENCE_MICROS);
+        this.catalog = new Catalog(clientContext.roster);
+        this.advance = clientContext.scheduler.deferred(this::advance);
+        this.check = clientContext.scheduler.alarm(this::advance);
+        this.forget = clientContext.scheduler.alarm(this::forget);
+        this.doublingTimeout = new DoublingTimeout(clientContext.scheduler, PATIENCE_MICROS);
     }
 
     /** Calls {@code outcome} once the goal holds, or there is assurance that it does not. */
@@ -122,7 +122,7 @@ final class GovernanceReader implements Traffic {
         if (history == null) {
             history = new ArrayList<>();
             hasForgotten = true;
-            catalog = new Catalog(context.roster);
+            catalog = new Catalog(clientContext.roster);
             subscribe(link);
         }
         return history;
@@ -134,9 +134,9 @@ final class GovernanceReader implements Traffic {
     }
 
     private void advance() {
-        ClientException revoked = Denials.revocation(context, catalog);
+        ClientException revoked = DenialChecker.revocation(clientContext, catalog);
         if (revoked != null) {
-            waits.forEach(wait -> context.agenda.later(() -> wait.onFailure.accept(revoked)));
+            waits.forEach(wait -> clientContext.scheduler.later(() -> wait.onFailure.accept(revoked)));
             waits.clear();
         }
         long height = catalog.head().height();
@@ -152,15 +152,15 @@ final class GovernanceReader implements Traffic {
         if (!Objects.equals(reader, link)) {
             subscribe(reader);
         } else if (isCaughtUp) {
-            progressAtMicros = context.now();
+            progressAtMicros = clientContext.now();
             route.withdraw(this);
             if (route.group == GroupTree.ROOT) {
                 survey();
             }
-        } else if (link != null && context.now() - progressAtMicros > patience.micros()) {
+        } else if (link != null && clientContext.now() - progressAtMicros > doublingTimeout.micros()) {
             Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
             if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
-                patience.ranOut();
+                doublingTimeout.ranOut();
             }
             subscribe(link);
         }
@@ -175,14 +175,14 @@ final class GovernanceReader implements Traffic {
         };
         if (wait.goal.test(catalog) || (isCaughtUp && isAssured)) {
             Catalog seen = catalog;
-            context.agenda.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
+            clientContext.scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
             return true;
         }
-        if (context.now() >= wait.deadlineMicros) {
+        if (clientContext.now() >= wait.deadlineMicros) {
             var error = new ClientException(
                     Failure.UNAVAILABLE,
                     "Too few members answered in time to tell which topics exist. Check their status, then try again.");
-            context.agenda.later(() -> wait.onFailure.accept(error));
+            clientContext.scheduler.later(() -> wait.onFailure.accept(error));
             return true;
         }
         return false;
@@ -192,11 +192,11 @@ final class GovernanceReader implements Traffic {
         link = reader;
         isSubscribed = false;
         claimedHeight = UNKNOWN;
-        progressAtMicros = context.now();
+        progressAtMicros = clientContext.now();
         if (reader == null) {
             return;
         }
-        long id = context.nextId();
+        long id = clientContext.nextId();
         subscriptionId = id;
         reader.send(new ToNode.Subscribe(
                 id, List.of(new PartitionHeight(PARTITION, catalog.head().height()))));
@@ -214,21 +214,21 @@ final class GovernanceReader implements Traffic {
         // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being
         // hidden.
         long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? RESURVEY_MICROS : 0;
-        if (context.now() - pauseMicros < nextSurveyAtMicros) {
+        if (clientContext.now() - pauseMicros < nextSurveyAtMicros) {
             return;
         }
         nextSurveyAtMicros = ClientEngine.NEVER;
         // A wait that begins later may be for a topic created after these answers.
         List<Wait> covered = List.copyOf(waits);
-        var newest = new ProvenHead(context, catalog.head());
-        Survey.run(context, route, newest, answers -> {
-            boolean isQuorum = answers >= context.quorum();
+        var newest = new ProvenHead(clientContext, catalog.head());
+        QuorumQuery.run(clientContext, route, newest, answers -> {
+            boolean isQuorum = answers >= clientContext.quorum();
             expect(newest.head().height());
             for (Wait wait : covered) {
                 wait.isSurveyed = true;
                 wait.isConfirmed |= isQuorum;
             }
-            nextSurveyAtMicros = context.now() + (isQuorum ? 0 : context.jittered(RESURVEY_MICROS));
+            nextSurveyAtMicros = clientContext.now() + (isQuorum ? 0 : clientContext.jittered(RESURVEY_MICROS));
             advance.request();
         });
     }
@@ -241,20 +241,20 @@ final class GovernanceReader implements Traffic {
         check.cancel();
         isOnRoute = false;
         route.remove(this);
-        if ((!hasForgotten || hasSeveralGroups()) && !context.isOffline) {
+        if ((!hasForgotten || hasSeveralGroups()) && !clientContext.isOffline) {
             forget.setIn(FORGET_MICROS);
         }
     }
 
     private boolean hasSeveralGroups() {
-        return context.roster.groups().size() > 1;
+        return clientContext.roster.groups().size() > 1;
     }
 
     /** Most clients find their topics at the start and never look again. One that does keeps its catalog from then on. */
     private void forget() {
         if (!hasForgotten) {
             hasForgotten = true;
-            catalog = new Catalog(context.roster);
+            catalog = new Catalog(clientContext.roster);
         }
         if (hasSeveralGroups()) {
             // The client's topics may all be in other groups.
@@ -263,7 +263,7 @@ final class GovernanceReader implements Traffic {
     }
 
     void failAll(ClientException error) {
-        waits.forEach(wait -> context.agenda.later(() -> wait.onFailure.accept(error)));
+        waits.forEach(wait -> clientContext.scheduler.later(() -> wait.onFailure.accept(error)));
         waits.clear();
         advance.request();
     }
@@ -295,14 +295,14 @@ final class GovernanceReader implements Traffic {
         } else if (isSubscribed
                 && message instanceof ToClient.Deliver deliver
                 && deliver.range().partition() == PARTITION) {
-            context.verifier.verifyAfter(catalog.head(), deliver.range());
+            clientContext.verifier.verifyAfter(catalog.head(), deliver.range());
             deliver.range().batches().forEach(catalog::apply);
             if (history != null) {
                 history.add(deliver.range());
             }
-            context.learn(catalog.roster());
+            clientContext.learn(catalog.roster());
             catalog.placements().learn(deliver.range());
-            progressAtMicros = context.now();
+            progressAtMicros = clientContext.now();
             advance.request();
         }
     }

@@ -16,9 +16,9 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** One connection to one member, and the questions that wait for its answer. */
 final class Link implements Network.Receiver {
-    private static final long ANSWER_TIMEOUT_MICROS = 10 * Agenda.SECONDS;
-    private static final long IDLE_MICROS = 4 * Agenda.SECONDS;
-    private static final long CHECK_MICROS = Agenda.SECONDS;
+    private static final long ANSWER_TIMEOUT_MICROS = 10 * Scheduler.SECONDS;
+    private static final long IDLE_MICROS = 4 * Scheduler.SECONDS;
+    private static final long CHECK_MICROS = Scheduler.SECONDS;
     private static final int MAX_OPEN_QUESTIONS = 64;
 
     /** Called exactly once: with null if the link ends first. If it throws, the member is a proven liar. */
@@ -41,10 +41,10 @@ final class Link implements Network.Receiver {
     /** What ended it, as the rest of a sentence. */
     String failure = "the connection was closed";
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Route route;
     private final Network.Connection connection;
-    private final Agenda.Alarm check;
+    private final Scheduler.Alarm check;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
@@ -54,14 +54,14 @@ final class Link implements Network.Receiver {
     private long answeredAtMicros;
     private boolean isClosed;
 
-    Link(Context context, Route route, int member) {
-        this.context = context;
+    Link(ClientContext clientContext, Route route, int member) {
+        this.clientContext = clientContext;
         this.route = route;
         this.member = member;
-        this.check = context.agenda.alarm(this::check);
-        this.heardAtMicros = context.now();
-        this.usedAtMicros = context.now();
-        this.connection = context.network.connect(route.group, member, this);
+        this.check = clientContext.scheduler.alarm(this::check);
+        this.heardAtMicros = clientContext.now();
+        this.usedAtMicros = clientContext.now();
+        this.connection = clientContext.network.connect(route.group, member, this);
         check.setIn(CHECK_MICROS);
     }
 
@@ -80,11 +80,11 @@ final class Link implements Network.Receiver {
     }
 
     long silenceMicros() {
-        return context.now() - heardAtMicros;
+        return clientContext.now() - heardAtMicros;
     }
 
     void send(ToNode message) {
-        usedAtMicros = context.now();
+        usedAtMicros = clientContext.now();
         if (standing == null) {
             unsent.add(message);
         } else if (!isClosed) {
@@ -93,8 +93,8 @@ final class Link implements Network.Receiver {
     }
 
     void ask(LongFunction<ToNode> request, Answer answer) {
-        long id = context.nextId();
-        unasked.add(new Question(id, request.apply(id), answer, context.now()));
+        long id = clientContext.nextId();
+        unasked.add(new Question(id, request.apply(id), answer, clientContext.now()));
         if (isClosed) {
             abandonQuestions();
         } else {
@@ -106,7 +106,7 @@ final class Link implements Network.Receiver {
     private void askMore() {
         while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
             Question next = unasked.remove();
-            open.put(next.id, new Question(next.id, next.request, next.answer, context.now()));
+            open.put(next.id, new Question(next.id, next.request, next.answer, clientContext.now()));
             send(next.request);
         }
     }
@@ -116,8 +116,8 @@ final class Link implements Network.Receiver {
         if (isClosed) {
             return;
         }
-        heardAtMicros = context.now();
-        context.refreshRoster();
+        heardAtMicros = clientContext.now();
+        clientContext.refreshRoster();
         try {
             if (message instanceof ToClient.StandingIs news) {
                 if (standing != null && standing != news.standing()) {
@@ -138,7 +138,7 @@ final class Link implements Network.Receiver {
             if (question == null) {
                 route.onMessage(this, message);
             } else {
-                answeredAtMicros = context.now();
+                answeredAtMicros = clientContext.now();
                 askMore();
                 question.answer.accept(message);
             }
@@ -205,7 +205,7 @@ final class Link implements Network.Receiver {
         open.clear();
         for (Question question; (question = unasked.poll()) != null; ) {
             Answer answer = question.answer;
-            context.agenda.later(() -> {
+            clientContext.scheduler.later(() -> {
                 try {
                     answer.accept(null);
                 } catch (InvalidProofException e) {
@@ -229,10 +229,10 @@ final class Link implements Network.Receiver {
     }
 
     private long longestWaitMicros() {
-        return context.now() - open.values().iterator().next().askedAtMicros;
+        return clientContext.now() - open.values().iterator().next().askedAtMicros;
     }
 
     private long idleMicros() {
-        return context.now() - Math.max(usedAtMicros, answeredAtMicros);
+        return clientContext.now() - Math.max(usedAtMicros, answeredAtMicros);
     }
 }

@@ -30,16 +30,16 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Single questions about a partition's log. Every answer is proven, and "there is nothing newer" takes a quorum. */
 public final class LogQueries {
-    private final Context context;
+    private final ClientContext clientContext;
     private final Routes routes;
-    private final Topics topics;
+    private final TopicDirectory topicDirectory;
 
     private record Place(TopicPartition name, int partition, int group) {}
 
-    LogQueries(Context context, Routes routes, Topics topics) {
-        this.context = context;
+    LogQueries(ClientContext clientContext, Routes routes, TopicDirectory topicDirectory) {
+        this.clientContext = clientContext;
         this.routes = routes;
-        this.topics = topics;
+        this.topicDirectory = topicDirectory;
     }
 
     public CompletableFuture<LogSpan> span(TopicPartition name) {
@@ -47,8 +47,8 @@ public final class LogQueries {
     }
 
     private CompletableFuture<LogSpan> span(Place place) {
-        var checkpoint = new ProvenCheckpoint(context, place.partition, null);
-        var end = new ProvenHead(context, place.partition);
+        var checkpoint = new ProvenCheckpoint(clientContext, place.partition, null);
+        var end = new ProvenHead(clientContext, place.partition);
         return survey(place, checkpoint).thenCombine(survey(place, end), (some, heads) -> {
             if (some == 0 || heads == 0) {
                 throw tooFew(place);
@@ -58,7 +58,7 @@ public final class LogQueries {
             return new LogSpan(
                     Position.after(place.name, checkpoint.trimPoint()),
                     Position.after(place.name, newest),
-                    heads < context.quorum());
+                    heads < clientContext.quorum());
         });
     }
 
@@ -79,8 +79,8 @@ public final class LogQueries {
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
         var proven = new CompletableFuture<Topic>();
-        topics.findProven(
-                place.name.topic(), context.requestDeadline(), proven::complete, proven::completeExceptionally);
+        topicDirectory.findProven(
+                place.name.topic(), clientContext.requestDeadline(), proven::complete, proven::completeExceptionally);
         return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
             Batch batch = range.first();
             int index = (int) (offset - batch.header().firstOffset());
@@ -89,7 +89,7 @@ public final class LogQueries {
                 index -= batch.slices().get(slice++).header().count();
             }
             Records records = batch.slices().get(slice).records();
-            return topics.receipts.make(
+            return topicDirectory.receiptFactory.make(
                     records.toList().get(index),
                     new MerkleTree(records.hashes()).path(index),
                     SliceProof.of(range, 0, slice));
@@ -100,19 +100,20 @@ public final class LogQueries {
     public CompletableFuture<PlacementProof> placementOf(TopicPartition name) {
         return in(name, place -> {
             var proof = new CompletableFuture<PlacementProof>();
-            topics.findProven(
+            topicDirectory.findProven(
                     name.topic(),
-                    topics.receipts.lastRekeying(),
-                    context.requestDeadline(),
-                    topic -> proof.complete(Objects.requireNonNull(topics.receipts.proofOf(place.partition))),
+                    topicDirectory.receiptFactory.lastRekeying(),
+                    clientContext.requestDeadline(),
+                    topic -> proof.complete(
+                            Objects.requireNonNull(topicDirectory.receiptFactory.proofOf(place.partition))),
                     proof::completeExceptionally);
             return proof;
         });
     }
 
     private CompletableFuture<CertifiedRange> rangeAt(Place place, long offset) {
-        return new Lookup(
-                        context,
+        return new BatchLookup(
+                        clientContext,
                         routes.main(place.group),
                         place.partition,
                         id -> new ToNode.Locate(id, place.partition, offset),
@@ -131,8 +132,8 @@ public final class LogQueries {
                         return CompletableFuture.completedFuture(search.high);
                     }
                     long asked = Math.max(0, timeMillis);
-                    return new Lookup(
-                                    context,
+                    return new BatchLookup(
+                                    clientContext,
                                     routes.main(place.group),
                                     place.partition,
                                     id -> new ToNode.LocateTime(id, place.partition, asked),
@@ -172,14 +173,14 @@ public final class LogQueries {
 
     /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
     public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
-        return lastOf(name, new PublisherId(context.identity.credential().app(), instance));
+        return lastOf(name, new PublisherId(clientContext.identity.credential().app(), instance));
     }
 
     private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
         return in(name, place -> {
             var latest = new LatestSlice(publisher, place.partition);
             return survey(place, latest).thenCompose(answers -> {
-                if (answers < context.quorum()) {
+                if (answers < clientContext.quorum()) {
                     throw tooFew(place);
                 }
                 return latest.lastOffset < 0
@@ -244,7 +245,7 @@ public final class LogQueries {
             var marked = new Content(
                     same.key(),
                     same.value(),
-                    List.of(Header.of("taken-over", Long.toHexString(context.random.nextLong()))),
+                    List.of(Header.of("taken-over", Long.toHexString(clientContext.random.nextLong()))),
                     null);
             return publisher
                     .send(new OutgoingMessage(place.name.topic(), place.name.partition(), sequence, marked))
@@ -270,7 +271,7 @@ public final class LogQueries {
         }
     }
 
-    private final class LatestSlice implements Survey.Inquiry {
+    private final class LatestSlice implements QuorumQuery.Inquiry {
         private final PublisherId publisher;
         private final int partition;
         private long lastOffset = -1;
@@ -293,7 +294,7 @@ public final class LogQueries {
                         slice.header().publisher().equals(publisher)
                                 && slice.header().partition() == partition,
                         "the proof is for another publisher or partition");
-                context.verifier.verify(slice);
+                clientContext.verifier.verify(slice);
                 lastOffset = slice.firstOffset() + slice.header().count() - 1;
             }
             return answer instanceof ToClient.Latest;
@@ -303,14 +304,14 @@ public final class LogQueries {
     private <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
         var found = new CompletableFuture<Place>();
         int index = name.partition();
-        topics.find(
+        topicDirectory.find(
                 name.topic(),
-                context.requestDeadline(),
+                clientContext.requestDeadline(),
                 topic -> {
                     if (index < topic.partitionCount()) {
                         found.complete(new Place(name, topic.partitionId(index), topic.groupOf(index)));
                     } else {
-                        found.completeExceptionally(Topics.noSuchPartition(topic, index));
+                        found.completeExceptionally(TopicDirectory.noSuchPartition(topic, index));
                     }
                 },
                 found::completeExceptionally);
@@ -318,9 +319,9 @@ public final class LogQueries {
     }
 
     /** Completes with the number of members that answered. */
-    private CompletableFuture<Integer> survey(Place place, Survey.Inquiry inquiry) {
+    private CompletableFuture<Integer> survey(Place place, QuorumQuery.Inquiry inquiry) {
         var answers = new CompletableFuture<Integer>();
-        Survey.run(context, routes.main(place.group), inquiry, answers::complete);
+        QuorumQuery.run(clientContext, routes.main(place.group), inquiry, answers::complete);
         return answers;
     }
 

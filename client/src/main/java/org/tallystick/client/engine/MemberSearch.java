@@ -13,12 +13,12 @@ import org.tallystick.ledger.wire.Standing;
  * the first few tries come quickly. After that the trouble is everywhere, and the search slows down.
  */
 final class MemberSearch {
-    private static final long SPREAD_MICROS = 30 * Agenda.MILLIS;
-    private static final long CONNECT_PATIENCE_MICROS = 800 * Agenda.MILLIS;
-    private static final long FIRST_BACKOFF_MICROS = 100 * Agenda.MILLIS;
-    private static final long MAX_BACKOFF_UNCONNECTED_MICROS = Agenda.SECONDS;
-    private static final long FIRST_BACKOFF_CONNECTED_MICROS = 2 * Agenda.SECONDS;
-    private static final long MAX_BACKOFF_CONNECTED_MICROS = 8 * Agenda.SECONDS;
+    private static final long SPREAD_MICROS = 30 * Scheduler.MILLIS;
+    private static final long CONNECT_PATIENCE_MICROS = 800 * Scheduler.MILLIS;
+    private static final long FIRST_BACKOFF_MICROS = 100 * Scheduler.MILLIS;
+    private static final long MAX_BACKOFF_UNCONNECTED_MICROS = Scheduler.SECONDS;
+    private static final long FIRST_BACKOFF_CONNECTED_MICROS = 2 * Scheduler.SECONDS;
+    private static final long MAX_BACKOFF_CONNECTED_MICROS = 8 * Scheduler.SECONDS;
     /** After an outage all clients connect and resend at once. One that gave up on a busy member would add to that. */
     private static final int PATIENCE_FACTOR_AFTER_OUTAGE = 4;
 
@@ -28,12 +28,12 @@ final class MemberSearch {
      */
     private static final int TIMES_OWN_LATENESS = 16;
 
-    private static final long CALM_MICROS = 15 * Agenda.SECONDS;
+    private static final long CALM_MICROS = 15 * Scheduler.SECONDS;
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Route route;
-    private final Agenda.Alarm nextTry;
-    private final Patience connectPatience;
+    private final Scheduler.Alarm nextTry;
+    private final DoublingTimeout connectPatience;
 
     /** Connections that have not answered yet, oldest first. A slow one may still win. */
     private final List<Link> trying = new ArrayList<>();
@@ -45,11 +45,11 @@ final class MemberSearch {
     private long backoffMicros;
     private @Nullable Link wayHome;
 
-    MemberSearch(Context context, Route route) {
-        this.context = context;
+    MemberSearch(ClientContext clientContext, Route route) {
+        this.clientContext = clientContext;
         this.route = route;
-        this.nextTry = context.agenda.alarm(this::proceed);
-        this.connectPatience = new Patience(context.agenda, CONNECT_PATIENCE_MICROS);
+        this.nextTry = clientContext.scheduler.alarm(this::proceed);
+        this.connectPatience = new DoublingTimeout(clientContext.scheduler, CONNECT_PATIENCE_MICROS);
     }
 
     /** Takes the next step, if one is needed and due. */
@@ -58,23 +58,23 @@ final class MemberSearch {
         if (!route.isUnsatisfied() || !route.isWaitedOn()) {
             return;
         }
-        long ownDelayMicros = TIMES_OWN_LATENESS * context.agenda.lateMicros();
+        long ownDelayMicros = TIMES_OWN_LATENESS * clientContext.scheduler.lateMicros();
         if (route.isSuspectedForLessThan(ownDelayMicros)) {
-            nextTry.setIn(context.agenda.lateMicros());
+            nextTry.setIn(clientContext.scheduler.lateMicros());
             return;
         }
         if (adoptSideLink()) {
             return;
         }
-        if (context.now() - triedAtMicros > CALM_MICROS) {
+        if (clientContext.now() - triedAtMicros > CALM_MICROS) {
             tries = 0;
         }
         long waitMicros = trying.isEmpty() ? backoffMicros : Math.max(backoffMicros, connectMicros() + ownDelayMicros);
-        if (tries > 0 && context.now() < triedAtMicros + waitMicros) {
-            nextTry.setIn(triedAtMicros + waitMicros - context.now());
+        if (tries > 0 && clientContext.now() < triedAtMicros + waitMicros) {
+            nextTry.setIn(triedAtMicros + waitMicros - clientContext.now());
             return;
         }
-        if (trying.size() > context.maxFaulty()) {
+        if (trying.size() > clientContext.maxFaulty()) {
             // Each ends by itself, with an answer or a timeout.
             return;
         }
@@ -86,7 +86,7 @@ final class MemberSearch {
 
     /** Members may freeze together, so a client that is leaving one does not wait long for the next f - 1. */
     private long connectMicros() {
-        boolean isHurried = route.seemsFrozen() && trying.size() < context.maxFaulty() && !isTroubleEverywhere();
+        boolean isHurried = route.seemsFrozen() && trying.size() < clientContext.maxFaulty() && !isTroubleEverywhere();
         return isHurried ? connectPatience.stretch(route.answerMicros()) : connectPatience.micros() * patienceFactor();
     }
 
@@ -103,16 +103,16 @@ final class MemberSearch {
     }
 
     private boolean isTroubleEverywhere() {
-        return tries > context.maxFaulty() + 1 && context.now() - triedAtMicros <= CALM_MICROS;
+        return tries > clientContext.maxFaulty() + 1 && clientContext.now() - triedAtMicros <= CALM_MICROS;
     }
 
     /** Takes the one last heard from, since another may have frozen together with the member in use. */
     private boolean adoptSideLink() {
         Link best = null;
-        for (int member : route.reputations.ranked()) {
+        for (int member : route.memberRanking.ranked()) {
             Link link = route.existingLink(member);
             if (link != null
-                    && route.reputations.isClean(member)
+                    && route.memberRanking.isClean(member)
                     && link.standing() == Standing.CURRENT
                     && route.wouldPrefer(link)
                     && (best == null || link.silenceMicros() < best.silenceMicros())) {
@@ -130,16 +130,16 @@ final class MemberSearch {
         isHomeFirst = !isHomeFirst
                 && isTroubleEverywhere()
                 && route.current() == null
-                && isCandidate(context.home)
-                && !route.reputations.isLiar(context.home);
-        Optional<Integer> member = isHomeFirst ? Optional.of(context.home) : nextCandidate();
+                && isCandidate(clientContext.home)
+                && !route.memberRanking.isLiar(clientContext.home);
+        Optional<Integer> member = isHomeFirst ? Optional.of(clientContext.home) : nextCandidate();
         if (member.isEmpty()) {
             triedThisRound.clear();
             member = nextCandidate();
         }
         tries++;
-        triedAtMicros = context.now();
-        backoffMicros = context.jittered(nextBackoffMicros());
+        triedAtMicros = clientContext.now();
+        backoffMicros = clientContext.jittered(nextBackoffMicros());
         nextTry.setIn(backoffMicros);
         if (member.isPresent()) {
             triedThisRound.set(member.get());
@@ -152,7 +152,7 @@ final class MemberSearch {
     }
 
     private Optional<Integer> nextCandidate() {
-        return route.reputations.ranked().stream()
+        return route.memberRanking.ranked().stream()
                 .filter(member -> !triedThisRound.get(member) && isCandidate(member))
                 .findFirst();
     }
@@ -163,15 +163,15 @@ final class MemberSearch {
             return false;
         }
         if (route.servesReaders()) {
-            return route.reputations.servesReaders(member);
+            return route.memberRanking.servesReaders(member);
         }
         // Even a liar cannot forge, so with nobody else to read from it is better than nothing.
-        return !route.reputations.isLiar(member) || route.current() == null;
+        return !route.memberRanking.isLiar(member) || route.current() == null;
     }
 
     private long nextBackoffMicros() {
         boolean isConnected = route.current() != null;
-        int slowTries = Math.min(tries - context.maxFaulty() - (isConnected ? 0 : 1), 8);
+        int slowTries = Math.min(tries - clientContext.maxFaulty() - (isConnected ? 0 : 1), 8);
         if (slowTries <= 0 || (isHomeFirst && !isConnected)) {
             return SPREAD_MICROS;
         }
@@ -207,16 +207,16 @@ final class MemberSearch {
     void onGone(Link link) {
         trying.remove(link);
         if (route.current() == null) {
-            backoffMicros = Math.min(backoffMicros, context.jittered(nextBackoffMicros()));
+            backoffMicros = Math.min(backoffMicros, clientContext.jittered(nextBackoffMicros()));
         }
-        nextTry.setIn(context.random.nextLong(SPREAD_MICROS));
+        nextTry.setIn(clientContext.random.nextLong(SPREAD_MICROS));
     }
 
     private void adopt(Link link) {
         trying.remove(link);
         if (link.standing() == Standing.CURRENT) {
             for (Link loser : trying) {
-                if (loser.member == context.home && !loser.isClosed()) {
+                if (loser.member == clientContext.home && !loser.isClosed()) {
                     route.blame(loser.member, Reason.FROZEN, "it did not answer the connection in time", false);
                 }
                 loser.close();
@@ -231,11 +231,11 @@ final class MemberSearch {
     void considerGoingHome() {
         Link current = route.current();
         boolean isOnTheWay = wayHome != null && !wayHome.isClosed();
-        if (current == null || current.member == context.home || isOnTheWay) {
+        if (current == null || current.member == clientContext.home || isOnTheWay) {
             return;
         }
-        if (!route.isUnsatisfied() && route.reputations.isClean(context.home)) {
-            wayHome = route.linkTo(context.home);
+        if (!route.isUnsatisfied() && route.memberRanking.isClean(clientContext.home)) {
+            wayHome = route.linkTo(clientContext.home);
             if (wayHome.standing() != null) {
                 onAnswer(wayHome);
             }

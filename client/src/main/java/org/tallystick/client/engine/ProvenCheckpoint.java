@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.ledger.crypto.InclusionProof;
@@ -18,20 +18,20 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** The newest checkpoint of one partition that any member asked has proved, and whether it extends a saved position. */
-final class ProvenCheckpoint implements Survey.Inquiry {
-    private final Context context;
+final class ProvenCheckpoint implements QuorumQuery.Inquiry {
+    private final ClientContext clientContext;
     private final int partition;
     private final @Nullable Position saved;
     private final RecoveryWitnesses witnesses;
     private final List<CertifiedCheckpoint> proofs = new ArrayList<>();
-    private final List<Extension> extensions = new ArrayList<>();
+    private final List<ExtensionProof> extensions = new ArrayList<>();
     private int contradictions;
 
-    ProvenCheckpoint(Context context, int partition, @Nullable Position saved) {
-        this.context = context;
+    ProvenCheckpoint(ClientContext clientContext, int partition, @Nullable Position saved) {
+        this.clientContext = clientContext;
         this.partition = partition;
         this.saved = saved;
-        this.witnesses = new RecoveryWitnesses(context.maxFaulty());
+        this.witnesses = new RecoveryWitnesses(clientContext.maxFaulty());
     }
 
     @Override
@@ -44,7 +44,7 @@ final class ProvenCheckpoint implements Survey.Inquiry {
     ChainHead head() {
         CertifiedCheckpoint newest = newest();
         return newest == null
-                ? ChainHead.genesis(context.roster.exchange(), partition)
+                ? ChainHead.genesis(clientContext.roster.exchange(), partition)
                 : ChainHead.at(newest.batch().header());
     }
 
@@ -82,14 +82,14 @@ final class ProvenCheckpoint implements Survey.Inquiry {
             return true;
         }
         InvalidProofException.check(proof.partition() == partition, "the checkpoint is of another partition");
-        context.verifier.verify(proof);
+        clientContext.verifier.verify(proof);
         proofs.add(proof);
         InclusionProof path = reply.path();
         if (saved != null && path != null) {
             try {
-                context.verifier.verifyExtends(
+                clientContext.verifier.verifyExtends(
                         proof, saved.batch().height(), saved.batch().hash(), path);
-                extensions.add(new Extension(saved, proof, path));
+                extensions.add(new ExtensionProof(saved, proof, path));
             } catch (InvalidProofException e) {
                 // Either the path is false or the position is, so this alone convicts nobody.
                 contradictions++;
@@ -103,24 +103,24 @@ final class ProvenCheckpoint implements Survey.Inquiry {
     }
 
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */
-    void conclude(Position position, int answers, CompletableFuture<Extension> result) {
+    void conclude(Position position, int answers, CompletableFuture<ExtensionProof> result) {
         long height = position.batch().height();
         String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
         CertifiedCheckpoint newest = newest();
-        Extension extension = extensions.stream()
+        ExtensionProof extensionProof = extensions.stream()
                 .filter(found -> !witnesses.disown(found.checkpoint().batch()))
                 .max(Comparator.comparingLong(found -> heightOf(found.checkpoint())))
                 .orElse(null);
-        if (extension != null) {
-            result.complete(extension);
-        } else if (contradictions > context.maxFaulty()) {
+        if (extensionProof != null) {
+            result.complete(extensionProof);
+        } else if (contradictions > clientContext.maxFaulty()) {
             result.completeExceptionally(Cursor.diverged(position));
         } else if (newest != null && newest.checkpoint().start().height() >= height) {
             result.completeExceptionally(new ClientException(
                     Failure.POSITION_EXPIRED,
                     "The batch at " + where + " has passed the topic's retention, so no member can prove it any more."
                             + " Seeking to the position still works, and reports the gap."));
-        } else if (answers >= context.quorum()
+        } else if (answers >= clientContext.quorum()
                 && (newest == null || newest.checkpoint().here().height() < height)) {
             result.completeExceptionally(new ClientException(
                     Failure.NO_CHECKPOINT_YET, "No checkpoint covers " + where + " yet. One is due within a minute."));

@@ -11,21 +11,21 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** The newest head of one partition that any member asked has proved, and that no recovery is known to have given up. */
-final class ProvenHead implements Survey.Inquiry {
-    private final Context context;
+final class ProvenHead implements QuorumQuery.Inquiry {
+    private final ClientContext clientContext;
     private final ChainHead known;
     private final RecoveryWitnesses witnesses;
     private final List<CertifiedHeader> proofs = new ArrayList<>();
 
-    ProvenHead(Context context, int partition) {
-        this(context, ChainHead.genesis(context.roster.exchange(), partition));
+    ProvenHead(ClientContext clientContext, int partition) {
+        this(clientContext, ChainHead.genesis(clientContext.roster.exchange(), partition));
     }
 
     /** Proofs of heads up to {@code known} are not worth checking. */
-    ProvenHead(Context context, ChainHead known) {
-        this.context = context;
+    ProvenHead(ClientContext clientContext, ChainHead known) {
+        this.clientContext = clientContext;
         this.known = known;
-        this.witnesses = new RecoveryWitnesses(context.maxFaulty());
+        this.witnesses = new RecoveryWitnesses(clientContext.maxFaulty());
     }
 
     ChainHead head() {
@@ -70,7 +70,7 @@ final class ProvenHead implements Survey.Inquiry {
                         : proof.isLaterThan(0, known.height()))) {
             InvalidProofException.check(
                     proof.header().partition() == known.partition(), "the proof is for another partition");
-            context.verifier.verify(proof);
+            clientContext.verifier.verify(proof);
             proofs.add(proof);
         }
         witnesses.hear(reply.kept());

@@ -29,42 +29,49 @@ public final class PublisherEngine {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
     static final int SESSIONS_PER_MILLI = 1 << 16;
 
-    private static final long STICKY_MICROS = Agenda.MILLIS;
-    private static final long RESURVEY_MICROS = Agenda.SECONDS;
+    private static final long STICKY_MICROS = Scheduler.MILLIS;
+    private static final long RESURVEY_MICROS = Scheduler.SECONDS;
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Routes routes;
-    private final Topics topics;
+    private final TopicDirectory topicDirectory;
     private final PublisherIds ids;
     private final Compression compression;
     private final long session;
-    private final Outcomes outcomes;
-    private final Map<Integer, Outbox> outboxesByGroup = new TreeMap<>();
-    private final Map<String, Deque<Pending>> awaitingTopic = new TreeMap<>();
+    private final SendResults sendResults;
+    private final Map<Integer, Sender> outboxesByGroup = new TreeMap<>();
+    private final Map<String, Deque<PendingMessage>> awaitingTopic = new TreeMap<>();
     private final Runnable closer = this::close;
     private @Nullable ClientException stoppedBy;
 
     /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
     private @Nullable Topic lastTopic;
 
-    private @Nullable Outbox lastOutbox;
+    private @Nullable Sender lastOutbox;
     private int lastGroup;
     private int stickyChoice;
     private long stickySinceMicros;
 
-    PublisherEngine(Context context, Routes routes, Topics topics, PublisherOptions options, IntConsumer onReleased) {
-        this.context = context;
+    PublisherEngine(
+            ClientContext clientContext,
+            Routes routes,
+            TopicDirectory topicDirectory,
+            PublisherOptions options,
+            IntConsumer onReleased) {
+        this.clientContext = clientContext;
         this.routes = routes;
-        this.topics = topics;
-        this.ids = new PublisherIds(context, options.ids());
+        this.topicDirectory = topicDirectory;
+        this.ids = new PublisherIds(clientContext, options.ids());
         this.compression = options.compression();
         this.session = ids.givenSession != 0
                 ? ids.givenSession
-                : Math.max(1, context.wallMillis) * SESSIONS_PER_MILLI + context.random.nextInt(SESSIONS_PER_MILLI);
-        this.outcomes = new Outcomes(context, topics.receipts, options.deliveryTimeout(), onReleased);
-        this.stickyChoice = context.random.nextInt(Integer.MAX_VALUE);
-        this.stoppedBy = context.isClosed ? Context.closed() : null;
-        context.closers.add(closer);
+                : Math.max(1, clientContext.wallMillis) * SESSIONS_PER_MILLI
+                        + clientContext.random.nextInt(SESSIONS_PER_MILLI);
+        this.sendResults =
+                new SendResults(clientContext, topicDirectory.receiptFactory, options.deliveryTimeout(), onReleased);
+        this.stickyChoice = clientContext.random.nextInt(Integer.MAX_VALUE);
+        this.stoppedBy = clientContext.isClosed ? ClientContext.closed() : null;
+        clientContext.closers.add(closer);
     }
 
     /** The one that new messages go under. */
@@ -81,16 +88,16 @@ public final class PublisherEngine {
 
     public CompletableFuture<Receipt> send(OutgoingMessage message) {
         try {
-            return send(Pending.of(message, compression));
+            return send(PendingMessage.of(message, compression));
         } catch (ClientException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
     }
 
-    public CompletableFuture<Receipt> send(Pending message) {
-        outcomes.add(message);
+    public CompletableFuture<Receipt> send(PendingMessage message) {
+        sendResults.add(message);
         if (message.sequence != null && ids.areRenewed()) {
-            outcomes.fail(message, noFixedId());
+            sendResults.fail(message, noFixedId());
             return message.receipt;
         }
         if (stoppedBy == null && lastTopic != null && lastTopic.name().equals(message.topic)) {
@@ -98,9 +105,9 @@ public final class PublisherEngine {
             assign(lastTopic, message);
             return message.receipt;
         }
-        Topic topic = topics.proven(message.topic);
+        Topic topic = topicDirectory.proven(message.topic);
         if (stoppedBy != null) {
-            outcomes.fail(message, stoppedBy);
+            sendResults.fail(message, stoppedBy);
         } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
             message.joinQueue(awaitingTopic.computeIfAbsent(message.topic, this::lookUp));
         } else {
@@ -112,10 +119,10 @@ public final class PublisherEngine {
 
     /** Completes with the height of the batch that holds it. */
     CompletableFuture<Long> sendCommand(Encodable command) {
-        var message = new Pending("", null, null, null, command.encode());
-        outcomes.add(message);
+        var message = new PendingMessage("", null, null, null, command.encode());
+        sendResults.add(message);
         if (stoppedBy != null) {
-            outcomes.fail(message, stoppedBy);
+            sendResults.fail(message, stoppedBy);
         } else {
             outbox(0).add(Catalog.GOVERNANCE_PARTITION, message);
         }
@@ -130,25 +137,25 @@ public final class PublisherEngine {
         return height;
     }
 
-    private Deque<Pending> lookUp(String name) {
-        var waiting = new ArrayDeque<Pending>();
-        topics.findProven(
+    private Deque<PendingMessage> lookUp(String name) {
+        var waiting = new ArrayDeque<PendingMessage>();
+        topicDirectory.findProven(
                 name,
                 ClientEngine.NEVER,
                 topic -> {
                     awaitingTopic.remove(name);
-                    for (Pending message; (message = waiting.poll()) != null; ) {
+                    for (PendingMessage message; (message = waiting.poll()) != null; ) {
                         assign(topic, message);
                     }
                 },
                 error -> {
                     awaitingTopic.remove(name);
-                    outcomes.failAll(waiting, error);
+                    sendResults.failAll(waiting, error);
                 });
         return waiting;
     }
 
-    private void assign(Topic topic, Pending message) {
+    private void assign(Topic topic, PendingMessage message) {
         int index = message.partition != null
                 ? message.partition
                 : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
@@ -160,26 +167,33 @@ public final class PublisherEngine {
             }
             lastOutbox.add(topic.partitionId(index), message);
         } else {
-            outcomes.fail(message, Topics.noSuchPartition(topic, index));
+            sendResults.fail(message, TopicDirectory.noSuchPartition(topic, index));
         }
     }
 
     /** Messages without a key that come together go to one partition, where they share a slice. */
     private int stickyChoice() {
-        if (context.now() - stickySinceMicros >= STICKY_MICROS) {
-            stickySinceMicros = context.now();
+        if (clientContext.now() - stickySinceMicros >= STICKY_MICROS) {
+            stickySinceMicros = clientContext.now();
             stickyChoice = (stickyChoice + 1) & Integer.MAX_VALUE;
         }
         return stickyChoice;
     }
 
-    private Outbox outbox(int group) {
-        Outbox outbox = outboxesByGroup.get(group);
-        if (outbox == null) {
-            outbox = new Outbox(context, routes.main(group), topics.denials, ids, session, outcomes, this::stop);
-            outboxesByGroup.put(group, outbox);
+    private Sender outbox(int group) {
+        Sender sender = outboxesByGroup.get(group);
+        if (sender == null) {
+            sender = new Sender(
+                    clientContext,
+                    routes.main(group),
+                    topicDirectory.denialChecker,
+                    ids,
+                    session,
+                    sendResults,
+                    this::stop);
+            outboxesByGroup.put(group, sender);
         }
-        return outbox;
+        return sender;
     }
 
     /** The number that the log expects next, by the newest slice that a quorum of members can prove. */
@@ -188,8 +202,8 @@ public final class PublisherEngine {
             return CompletableFuture.failedFuture(noFixedId());
         }
         var result = new CompletableFuture<Long>();
-        long deadlineMicros = context.requestDeadline();
-        topics.find(
+        long deadlineMicros = clientContext.requestDeadline();
+        topicDirectory.find(
                 partition.topic(),
                 deadlineMicros,
                 topic -> {
@@ -200,7 +214,7 @@ public final class PublisherEngine {
                                 deadlineMicros,
                                 result);
                     } else {
-                        result.completeExceptionally(Topics.noSuchPartition(topic, partition.partition()));
+                        result.completeExceptionally(TopicDirectory.noSuchPartition(topic, partition.partition()));
                     }
                 },
                 result::completeExceptionally);
@@ -212,25 +226,26 @@ public final class PublisherEngine {
             result.completeExceptionally(stoppedBy);
             return;
         }
-        Lane lane = outbox(group).lane(partition);
-        Survey.run(
-                context,
+        Sequencer sequencer = outbox(group).lane(partition);
+        QuorumQuery.run(
+                clientContext,
                 routes.main(group),
                 queryId -> new ToNode.SequenceQuery(queryId, id(), partition),
-                (member, answer) -> answer instanceof ToClient.Latest latest && learn(lane, latest),
-                context.quorum(),
+                (member, answer) -> answer instanceof ToClient.Latest latest && learn(sequencer, latest),
+                clientContext.quorum(),
                 answers -> {
-                    if (answers >= context.quorum() || stoppedBy != null) {
-                        completeUnlessStopped(result, lane.provenNextSequence());
-                    } else if (context.now() >= deadlineMicros) {
+                    if (answers >= clientContext.quorum() || stoppedBy != null) {
+                        completeUnlessStopped(result, sequencer.provenNextSequence());
+                    } else if (clientContext.now() >= deadlineMicros) {
                         result.completeExceptionally(new ClientException(
                                 Failure.UNAVAILABLE,
                                 "Only " + answers + " members answered, too few to be sure of the next sequence"
                                         + " number. Check their status, then try again."));
                     } else {
-                        context.agenda
+                        clientContext
+                                .scheduler
                                 .alarm(() -> surveySequence(group, partition, deadlineMicros, result))
-                                .setIn(context.jittered(RESURVEY_MICROS));
+                                .setIn(clientContext.jittered(RESURVEY_MICROS));
                     }
                 });
     }
@@ -243,51 +258,51 @@ public final class PublisherEngine {
         }
     }
 
-    private boolean learn(Lane lane, ToClient.Latest latest) throws InvalidProofException {
+    private boolean learn(Sequencer sequencer, ToClient.Latest latest) throws InvalidProofException {
         SliceProof slice = latest.proof();
-        if (slice != null && slice.header().nextSequence() > lane.provenNextSequence()) {
+        if (slice != null && slice.header().nextSequence() > sequencer.provenNextSequence()) {
             checkOwn(
-                    lane,
+                    sequencer,
                     slice.header().publisher().equals(id()),
                     slice.header().partition());
-            context.verifier.verify(slice);
-            lane.learn(slice.header().session(), slice.header().nextSequence());
+            clientContext.verifier.verify(slice);
+            sequencer.learn(slice.header().session(), slice.header().nextSequence());
         }
         SequenceProof expired = latest.expired();
-        if (expired != null && expired.entry().nextSequence() > lane.provenNextSequence()) {
-            checkOwn(lane, expired.entry().isOf(id()), expired.trim().partition());
-            context.verifier.verify(expired);
-            lane.learn(expired.entry().session(), expired.entry().nextSequence());
+        if (expired != null && expired.entry().nextSequence() > sequencer.provenNextSequence()) {
+            checkOwn(sequencer, expired.entry().isOf(id()), expired.trim().partition());
+            clientContext.verifier.verify(expired);
+            sequencer.learn(expired.entry().session(), expired.entry().nextSequence());
         }
         return true;
     }
 
-    private void checkOwn(Lane lane, boolean isOwnId, int partition) throws InvalidProofException {
+    private void checkOwn(Sequencer sequencer, boolean isOwnId, int partition) throws InvalidProofException {
         InvalidProofException.check(
-                isOwnId && partition == lane.partition, "the proof is for another publisher or partition");
+                isOwnId && partition == sequencer.partition, "the proof is for another publisher or partition");
     }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
     public CompletableFuture<Void> flush() {
         var result = new CompletableFuture<Void>();
         // Outcomes decided in this turn are told first.
-        CompletableFuture<Void> untold = outcomes.flush();
-        context.agenda.later(() -> untold.thenRun(() -> result.complete(null)));
+        CompletableFuture<Void> untold = sendResults.flush();
+        clientContext.scheduler.later(() -> untold.thenRun(() -> result.complete(null)));
         return result;
     }
 
     /** Fails what has not been sent, and all that comes later. Slices already out still get their proofs. */
     private void stop(ClientException error) {
         stoppedBy = error;
-        awaitingTopic.values().forEach(waiting -> outcomes.failAll(waiting, error));
-        outboxesByGroup.values().forEach(outbox -> outbox.failQueued(error));
+        awaitingTopic.values().forEach(waiting -> sendResults.failAll(waiting, error));
+        outboxesByGroup.values().forEach(sender -> sender.failQueued(error));
     }
 
     /** Fails every message that has no outcome yet. */
     public void close() {
-        stop(Context.closed());
-        outboxesByGroup.values().forEach(Outbox::close);
-        outcomes.close();
-        context.closers.remove(closer);
+        stop(ClientContext.closed());
+        outboxesByGroup.values().forEach(Sender::close);
+        sendResults.close();
+        clientContext.closers.remove(closer);
     }
 }

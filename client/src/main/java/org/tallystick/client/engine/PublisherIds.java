@@ -5,9 +5,9 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
 
-/** The ID that one publisher's new messages go under. Each partition moves on to it by itself: see {@link Lane}. */
+/** The ID that one publisher's new messages go under. Each partition moves on to it by itself: see {@link Sequencer}. */
 final class PublisherIds {
-    private final Context context;
+    private final ClientContext clientContext;
 
     /** 0 if the application has chosen the ID. */
     private final long lifeMillis;
@@ -17,8 +17,8 @@ final class PublisherIds {
 
     private @Nullable PublisherId current;
 
-    PublisherIds(Context context, PublisherOptions.Ids choice) {
-        this.context = context;
+    PublisherIds(ClientContext clientContext, PublisherOptions.Ids choice) {
+        this.clientContext = clientContext;
         lifeMillis = choice instanceof PublisherOptions.RenewedIds renewed
                 ? renewed.life().toMillis()
                 : 0;
@@ -27,7 +27,7 @@ final class PublisherIds {
     }
 
     private AppId app() {
-        return context.identity.credential().app();
+        return clientContext.identity.credential().app();
     }
 
     boolean areRenewed() {
@@ -36,9 +36,9 @@ final class PublisherIds {
 
     /** Renews at half the life, which leaves the other half for the messages that are still on their way. */
     PublisherId current() {
-        if (current == null || (areRenewed() && current.isExpiredAt(context.wallMillis + lifeMillis / 2))) {
+        if (current == null || (areRenewed() && current.isExpiredAt(clientContext.wallMillis + lifeMillis / 2))) {
             current = new PublisherId(
-                    app(), context.random.nextLong(PublisherId.INSTANCES), context.wallMillis + lifeMillis);
+                    app(), clientContext.random.nextLong(PublisherId.INSTANCES), clientContext.wallMillis + lifeMillis);
         }
         return current;
     }

@@ -31,55 +31,55 @@ final class Route {
     private static final int CHANGES_OF_STANDING_TOLERATED = 8;
 
     final int group;
-    final Reputations reputations;
-    final Crowding crowding;
+    final MemberRanking memberRanking;
+    final OverloadAllowance overloadAllowance;
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final @Nullable Link[] links;
     private final MemberSearch search;
-    private final Liveness liveness;
-    private final Agenda.Chore announce;
-    private List<Traffic> users = List.of();
+    private final FreezeDetector freezeDetector;
+    private final Scheduler.DeferredTask announce;
+    private List<RouteUser> users = List.of();
     private @Nullable Link current;
     private @Nullable Suspicion suspicion;
     private long suspectedAtMicros;
 
-    Route(Context context, int group, Reputations reputations) {
-        this.context = context;
+    Route(ClientContext clientContext, int group, MemberRanking memberRanking) {
+        this.clientContext = clientContext;
         this.group = group;
-        this.reputations = reputations;
-        this.crowding = new Crowding(context, group);
-        this.links = new Link[context.roster.members().size()];
-        this.search = new MemberSearch(context, this);
-        this.liveness = new Liveness(context, this, search::considerGoingHome);
-        this.announce = context.agenda.chore(() -> users.forEach(Traffic::onRouteChanged));
+        this.memberRanking = memberRanking;
+        this.overloadAllowance = new OverloadAllowance(clientContext, group);
+        this.links = new Link[clientContext.roster.members().size()];
+        this.search = new MemberSearch(clientContext, this);
+        this.freezeDetector = new FreezeDetector(clientContext, this, search::considerGoingHome);
+        this.announce = clientContext.scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));
     }
 
-    void add(Traffic user) {
+    void add(RouteUser user) {
         users = Stream.concat(users.stream(), Stream.of(user)).toList();
     }
 
-    void remove(Traffic user) {
+    void remove(RouteUser user) {
         users = users.stream().filter(other -> !other.equals(user)).toList();
         withdraw(user);
     }
 
     boolean isWaitedOn() {
-        for (Traffic user : users) {
+        for (RouteUser user : users) {
             if (user.isWaiting()) {
-                return !context.isOffline;
+                return !clientContext.isOffline;
             }
         }
         return false;
     }
 
     boolean isReadFrom() {
-        return users.stream().anyMatch(Feed.class::isInstance);
+        return users.stream().anyMatch(Fetcher.class::isInstance);
     }
 
     /** Call when a user starts waiting. */
     void wake() {
-        liveness.start();
+        freezeDetector.start();
         if (isUnsatisfied()) {
             search.proceed();
         }
@@ -88,7 +88,7 @@ final class Route {
     /** Call when a user stops waiting. Away from home the timer runs on, to lead the client back. */
     void rest() {
         if (!isWaitedOn()) {
-            liveness.rest(current == null || current.member != context.home);
+            freezeDetector.rest(current == null || current.member != clientContext.home);
         }
     }
 
@@ -136,7 +136,7 @@ final class Route {
     Link linkTo(int member) {
         Link link = existingLink(member);
         if (link == null) {
-            link = new Link(context, this, member);
+            link = new Link(clientContext, this, member);
             links[member] = link;
         }
         return link;
@@ -156,8 +156,8 @@ final class Route {
             return false;
         }
         suspicion = new Suspicion(accuser, reason, detail);
-        suspectedAtMicros = context.now();
-        if (context.options.homeOnly()) {
+        suspectedAtMicros = clientContext.now();
+        if (clientContext.options.homeOnly()) {
             report(current.member, reason, detail);
         }
         search.proceed();
@@ -171,7 +171,7 @@ final class Route {
     }
 
     boolean isSuspectedForLessThan(long micros) {
-        return suspicion != null && context.now() - suspectedAtMicros < micros;
+        return suspicion != null && clientContext.now() - suspectedAtMicros < micros;
     }
 
     int patienceFactor() {
@@ -184,7 +184,7 @@ final class Route {
     }
 
     long answerMicros() {
-        return liveness.answerMicros();
+        return freezeDetector.answerMicros();
     }
 
     boolean isUnsatisfied() {
@@ -212,17 +212,20 @@ final class Route {
         Link former = current;
         if (former != null) {
             // A liar that was a last resort may have lost its seat since, and the blame would fall on its successor.
-            if (suspicion != null && (suspicion.reason != Reason.LYING || reputations.isLiar(former.member))) {
+            if (suspicion != null && (suspicion.reason != Reason.LYING || memberRanking.isLiar(former.member))) {
                 blame(former.member, suspicion.reason, suspicion.detail, true);
             } else if (former.standing() != Standing.CURRENT) {
                 blameForStanding(former, true);
             } else {
-                report(former.member, Reason.RETURNING_HOME, context.roster.memberName(link.member) + " is well again");
+                report(
+                        former.member,
+                        Reason.RETURNING_HOME,
+                        clientContext.roster.memberName(link.member) + " is well again");
             }
             former.close();
         }
         current = link;
-        suspicion = reputations.isLiar(link.member) && !context.options.homeOnly()
+        suspicion = memberRanking.isLiar(link.member) && !clientContext.options.homeOnly()
                 ? new Suspicion(this, Reason.LYING, "it lied earlier, and was only a last resort")
                 : null;
         onStanding(link);
@@ -238,22 +241,22 @@ final class Route {
 
     /** The application hears of each member left, and once of each that could not be had. */
     void blame(int member, Reason reason, String detail, boolean wasInUse) {
-        if (reputations.mark(member, reason) || wasInUse) {
+        if (memberRanking.mark(member, reason) || wasInUse) {
             report(member, reason, detail);
         }
     }
 
     private void report(int member, Reason reason, String detail) {
-        var change = new MemberChange(group, member, context.roster.memberName(member), reason, detail);
-        context.agenda.later(() -> context.options.listener().onLeft(change));
+        var change = new MemberChange(group, member, clientContext.roster.memberName(member), reason, detail);
+        clientContext.scheduler.later(() -> clientContext.options.listener().onLeft(change));
     }
 
     void onStanding(Link link) {
         Standing standing = Objects.requireNonNull(link.standing());
         if (uses(link)) {
-            context.agenda.later(() -> context.options.listener().onUsing(group, link.member, standing));
+            clientContext.scheduler.later(() -> clientContext.options.listener().onUsing(group, link.member, standing));
             announce.request();
-            if (link.changesOfStanding > CHANGES_OF_STANDING_TOLERATED && !context.options.homeOnly()) {
+            if (link.changesOfStanding > CHANGES_OF_STANDING_TOLERATED && !clientContext.options.homeOnly()) {
                 suspect(this, Reason.CANNOT_SERVE, "its standing keeps changing");
             }
             wake();
@@ -264,7 +267,7 @@ final class Route {
 
     /** A link that is being waited on stays in use until another member has answered, so nothing is held up. */
     void onLeaving(Link link) {
-        if (context.options.homeOnly()) {
+        if (clientContext.options.homeOnly()) {
             return;
         }
         String detail = "its node is about to stop";
@@ -280,13 +283,13 @@ final class Route {
 
     void onMessage(Link link, ToClient message) throws InvalidProofException {
         if (uses(link)) {
-            withdraw(liveness);
-            liveness.onHeard(message);
-            if (message instanceof ToClient.Crowded notice) {
-                crowding.onNotice(link, notice);
+            withdraw(freezeDetector);
+            freezeDetector.onHeard(message);
+            if (message instanceof ToClient.Overloaded notice) {
+                overloadAllowance.onNotice(link, notice);
             }
         }
-        for (Traffic user : users) {
+        for (RouteUser user : users) {
             user.onMessage(link, message);
         }
     }
@@ -295,12 +298,12 @@ final class Route {
         if (uses(link) || search.isTrying(link) || reason == Reason.LYING) {
             blame(link.member, reason, detail, uses(link));
         } else {
-            reputations.mark(link.member, reason);
+            memberRanking.mark(link.member, reason);
         }
-        if (reason == Reason.LYING && context.options.homeOnly()) {
+        if (reason == Reason.LYING && clientContext.options.homeOnly()) {
             var error = new ClientException(
                     Failure.BAD_DATA,
-                    context.roster.memberName(link.member) + " served data that fails verification: " + detail
+                    clientContext.roster.memberName(link.member) + " served data that fails verification: " + detail
                             + ". It is damaged or lying. None of that data was accepted. Read from another member.");
             users.forEach(user -> user.onBadData(error));
         }

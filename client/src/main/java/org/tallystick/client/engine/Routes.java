@@ -7,23 +7,23 @@ import java.util.TreeMap;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 final class Routes {
-    private final Context context;
+    private final ClientContext clientContext;
     private final Map<Integer, Route> mainByGroup = new TreeMap<>();
     private final List<Route> all = new ArrayList<>(1);
     private final List<Route> takenByReaders = new ArrayList<>();
 
-    Routes(Context context) {
-        this.context = context;
+    Routes(ClientContext clientContext) {
+        this.clientContext = clientContext;
     }
 
     Route main(int group) {
-        return mainByGroup.computeIfAbsent(group, ignored -> open(group, new Reputations(context)));
+        return mainByGroup.computeIfAbsent(group, ignored -> open(group, new MemberRanking(clientContext)));
     }
 
     /** Subscriptions and credit belong to a connection, so two subscribers cannot share one. */
     Route takeForReading(int group) {
         Route main = main(group);
-        Route route = takenByReaders.contains(main) ? open(group, main.reputations) : main;
+        Route route = takenByReaders.contains(main) ? open(group, main.memberRanking) : main;
         takenByReaders.add(route);
         return route;
     }
@@ -39,19 +39,19 @@ final class Routes {
         }
     }
 
-    private Route open(int group, Reputations reputations) {
-        var route = new Route(context, group, reputations);
+    private Route open(int group, MemberRanking memberRanking) {
+        var route = new Route(clientContext, group, memberRanking);
         all.add(route);
         return route;
     }
 
     void disconnect() {
-        context.isOffline = true;
+        clientContext.isOffline = true;
         all.forEach(Route::disconnect);
     }
 
     void reconnect() {
-        context.isOffline = false;
+        clientContext.isOffline = false;
         all.forEach(Route::wake);
     }
 }

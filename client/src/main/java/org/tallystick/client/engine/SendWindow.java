@@ -12,11 +12,11 @@ final class SendWindow {
     /** Less than a node lets wait for one connection before it stops reading. */
     static final int MAX_BYTES = 4 * Limits.MIB;
 
-    private static final long SLACK_MICROS = 500 * Agenda.MILLIS;
+    private static final long SLACK_MICROS = 500 * Scheduler.MILLIS;
 
     private int bytes = MAX_BYTES;
     /** The distance, as far as it is known. Only a longer wait than it explains is a queue. */
-    private long fastestMicros = Agenda.SECONDS;
+    private long fastestMicros = Scheduler.SECONDS;
 
     /** Only for new messages: a resend is answered from the log, sooner than anything can be logged. */
     void onAcknowledged(int sliceBytes, long tookMicros) {

@@ -25,25 +25,25 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 
 /** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
 public final class SubscriberEngine {
-    private static final long RESURVEY_MICROS = Agenda.SECONDS;
+    private static final long RESURVEY_MICROS = Scheduler.SECONDS;
 
     /** One of some messages, a gap, and the error that follows the partition's last message. */
     private record Item(
             Cursor cursor,
-            @Nullable Unpacker messages,
+            @Nullable MessageIterator messages,
             @Nullable Gap gap,
             @Nullable ClientException error) {}
 
-    private final Context context;
+    private final ClientContext clientContext;
     private final Routes routes;
-    private final Topics topics;
+    private final TopicDirectory topicDirectory;
     private final MessageHandler handler;
-    private final Map<Integer, Feed> feedsByGroup = new TreeMap<>();
+    private final Map<Integer, Fetcher> feedsByGroup = new TreeMap<>();
     private final Map<TopicPartition, Cursor> cursors = new HashMap<>();
     private final Set<TopicPartition> paused = new HashSet<>();
 
@@ -52,19 +52,20 @@ public final class SubscriberEngine {
 
     private final Map<Long, CompletableFuture<Void>> unfinished = new LinkedHashMap<>(2);
     private final ArrayDeque<Item> backlog = new ArrayDeque<>();
-    private final Agenda.Chore drain;
+    private final Scheduler.DeferredTask drain;
     private final Runnable closer = this::close;
     private boolean isPaused;
     private boolean isClosed;
 
-    SubscriberEngine(Context context, Routes routes, Topics topics, MessageHandler handler) {
-        this.context = context;
+    SubscriberEngine(
+            ClientContext clientContext, Routes routes, TopicDirectory topicDirectory, MessageHandler handler) {
+        this.clientContext = clientContext;
         this.routes = routes;
-        this.topics = topics;
+        this.topicDirectory = topicDirectory;
         this.handler = handler;
-        this.drain = context.agenda.chore(this::drain);
-        this.isClosed = context.isClosed;
-        context.closers.add(closer);
+        this.drain = clientContext.scheduler.deferred(this::drain);
+        this.isClosed = clientContext.isClosed;
+        clientContext.closers.add(closer);
     }
 
     /** Reads every partition of a topic. The future completes once the start is fixed. */
@@ -86,13 +87,13 @@ public final class SubscriberEngine {
 
     private CompletableFuture<Void> start(String name, Function<Topic, IntStream> indexes, Start start) {
         if (isClosed) {
-            return CompletableFuture.failedFuture(Context.closed());
+            return CompletableFuture.failedFuture(ClientContext.closed());
         }
         var result = new CompletableFuture<Void>();
-        long id = context.nextId();
+        long id = clientContext.nextId();
         unfinished.put(id, result);
         result.whenComplete((done, error) -> unfinished.remove(id));
-        Consumer<ClientException> onError = error -> context.agenda.later(() -> {
+        Consumer<ClientException> onError = error -> clientContext.scheduler.later(() -> {
             if (result.completeExceptionally(error)) {
                 handler.onError(error);
             }
@@ -106,19 +107,19 @@ public final class SubscriberEngine {
                 return;
             }
             CompletableFuture.allOf(starts.toArray(CompletableFuture<?>[]::new))
-                    .thenRun(() -> context.complete(result, null));
+                    .thenRun(() -> clientContext.complete(result, null));
         });
         return result;
     }
 
     private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
-        Topic known = topics.known(name);
+        Topic known = topicDirectory.known(name);
         if (known != null && !awaitingTopic.containsKey(name)) {
             action.accept(known);
             return;
         }
         awaitingTopic.computeIfAbsent(name, ignored -> new ArrayList<>()).add(action);
-        topics.find(
+        topicDirectory.find(
                 name,
                 ClientEngine.NEVER,
                 topic -> {
@@ -135,7 +136,7 @@ public final class SubscriberEngine {
 
     private CompletableFuture<Void> open(Topic topic, int index, Start start) {
         if (index >= topic.partitionCount()) {
-            throw Topics.noSuchPartition(topic, index);
+            throw TopicDirectory.noSuchPartition(topic, index);
         }
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
@@ -143,9 +144,9 @@ public final class SubscriberEngine {
         if (start instanceof Position position && !couldBeIn(partition, position.batch())) {
             throw Cursor.diverged(position);
         }
-        Feed feed = feedsByGroup.computeIfAbsent(
-                topic.groupOf(index), group -> new Feed(context, routes.takeForReading(group), this));
-        var cursor = new Cursor(context, feed, name, partition, start);
+        Fetcher fetcher = feedsByGroup.computeIfAbsent(
+                topic.groupOf(index), group -> new Fetcher(clientContext, routes.takeForReading(group), this));
+        var cursor = new Cursor(clientContext, fetcher, name, partition, start);
         cursors.put(name, cursor);
         var fixed = new CompletableFuture<Void>();
         if (cursor.needsLandmark()) {
@@ -159,41 +160,50 @@ public final class SubscriberEngine {
     private boolean couldBeIn(int partition, ChainHead pinned) {
         return pinned.height() > 0
                 ? pinned.partition() == partition
-                : pinned.equals(ChainHead.genesis(context.roster.exchange(), partition));
+                : pinned.equals(ChainHead.genesis(clientContext.roster.exchange(), partition));
     }
 
     /** A start that is too early only gives the application some older messages, so any answers will do if few come. */
     private void findLandmark(Cursor cursor, CompletableFuture<Void> fixed) {
-        var end = new ProvenHead(context, cursor.partition);
-        var checkpoint = new ProvenCheckpoint(context, cursor.partition, null);
+        var end = new ProvenHead(clientContext, cursor.partition);
+        var checkpoint = new ProvenCheckpoint(clientContext, cursor.partition, null);
         boolean isEnd = cursor.resumeAt == Start.Landmark.END;
-        Survey.Inquiry inquiry = isEnd ? end : checkpoint;
-        Survey.Judge judge = (member, answer) -> {
-            if (answer instanceof ToClient.Failed failed && failed.problem() == Problem.FORBIDDEN) {
+        QuorumQuery.Inquiry inquiry = isEnd ? end : checkpoint;
+        QuorumQuery.AnswerCheck answerCheck = (member, answer) -> {
+            if (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN) {
                 stopIfForbidden(cursor);
             }
             return inquiry.accept(member, answer);
         };
-        Survey.run(context, cursor.feed.route, inquiry::question, judge, context.quorum(), answers -> {
-            if (cursor.isRetired || cursor.isForbidden) {
-                fixed.complete(null);
-            } else if (answers > 0) {
-                if (isEnd) {
-                    cursor.startAtLandmark(end.head(), end.recovery(), end.kept());
-                } else {
-                    cursor.startAtLandmark(checkpoint.head(), checkpoint.recovery(), checkpoint.kept());
-                }
-                activate(cursor, fixed);
-            } else {
-                context.agenda.alarm(() -> findLandmark(cursor, fixed)).setIn(context.jittered(RESURVEY_MICROS));
-            }
-        });
+        QuorumQuery.run(
+                clientContext,
+                cursor.fetcher.route,
+                inquiry::question,
+                answerCheck,
+                clientContext.quorum(),
+                answers -> {
+                    if (cursor.isRetired || cursor.isForbidden) {
+                        fixed.complete(null);
+                    } else if (answers > 0) {
+                        if (isEnd) {
+                            cursor.startAtLandmark(end.head(), end.recovery(), end.kept());
+                        } else {
+                            cursor.startAtLandmark(checkpoint.head(), checkpoint.recovery(), checkpoint.kept());
+                        }
+                        activate(cursor, fixed);
+                    } else {
+                        clientContext
+                                .scheduler
+                                .alarm(() -> findLandmark(cursor, fixed))
+                                .setIn(clientContext.jittered(RESURVEY_MICROS));
+                    }
+                });
     }
 
     private void activate(Cursor cursor, CompletableFuture<Void> fixed) {
         cursor.isPaused = paused.contains(cursor.name);
         if (!cursor.isPaused) {
-            cursor.feed.add(cursor);
+            cursor.fetcher.add(cursor);
         }
         fixed.complete(null);
     }
@@ -218,7 +228,7 @@ public final class SubscriberEngine {
         Cursor cursor = cursors.remove(name);
         if (cursor != null) {
             cursor.isRetired = true;
-            cursor.feed.remove(cursor);
+            cursor.fetcher.remove(cursor);
         }
     }
 
@@ -228,7 +238,7 @@ public final class SubscriberEngine {
         Cursor cursor = cursors.get(partition);
         if (cursor != null) {
             cursor.isPaused = true;
-            cursor.feed.remove(cursor);
+            cursor.fetcher.remove(cursor);
         }
     }
 
@@ -240,7 +250,10 @@ public final class SubscriberEngine {
         if (cursor.needsLandmark()) {
             cursor.isPaused = false;
         } else {
-            open(Objects.requireNonNull(topics.known(partition.topic())), partition.partition(), cursor.resumeAt);
+            open(
+                    Objects.requireNonNull(topicDirectory.known(partition.topic())),
+                    partition.partition(),
+                    cursor.resumeAt);
         }
     }
 
@@ -253,7 +266,7 @@ public final class SubscriberEngine {
         if (isPaused) {
             isPaused = false;
             drain.request();
-            feedsByGroup.values().forEach(Feed::onResumed);
+            feedsByGroup.values().forEach(Fetcher::onResumed);
         }
     }
 
@@ -261,7 +274,7 @@ public final class SubscriberEngine {
         return isPaused;
     }
 
-    void enqueue(Cursor cursor, Unpacker messages) {
+    void enqueue(Cursor cursor, MessageIterator messages) {
         backlog.add(new Item(cursor, messages, null, null));
         drain.request();
     }
@@ -273,7 +286,7 @@ public final class SubscriberEngine {
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
     void stopIfForbidden(Cursor cursor) {
-        topics.denials.check(cursor.partition, Right.READ, cursor, error -> {
+        topicDirectory.denialChecker.check(cursor.partition, Right.READ, cursor, error -> {
             if (!cursor.isRetired && !cursor.isForbidden) {
                 cursor.isForbidden = true;
                 stop(cursor, error);
@@ -282,7 +295,7 @@ public final class SubscriberEngine {
     }
 
     void stop(Cursor cursor, ClientException error) {
-        cursor.feed.remove(cursor);
+        cursor.fetcher.remove(cursor);
         backlog.add(new Item(cursor, null, null, error));
         drain.request();
     }
@@ -315,12 +328,12 @@ public final class SubscriberEngine {
         cursors.values().forEach(cursor -> cursor.isRetired = true);
         awaitingTopic.clear();
         backlog.clear();
-        for (Feed feed : feedsByGroup.values()) {
-            feed.close();
-            routes.giveBack(feed.route);
+        for (Fetcher fetcher : feedsByGroup.values()) {
+            fetcher.close();
+            routes.giveBack(fetcher.route);
         }
         feedsByGroup.clear();
-        unfinished.values().forEach(result -> context.fail(result, Context.closed()));
-        context.closers.remove(closer);
+        unfinished.values().forEach(result -> clientContext.fail(result, ClientContext.closed()));
+        clientContext.closers.remove(closer);
     }
 }

@@ -1,6 +1,6 @@
 package org.tallystick.client.model;
 
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.wire.Standing;
 
 /** Hears which member the client uses, and why that changes. It is called on the client's thread and must not block. */
@@ -17,7 +17,7 @@ public interface MemberListener {
 
     /**
      * Members have signed two histories of a partition, which takes more liars than the exchange tolerates. The client passes
-     * the evidence to every member. Save {@link Case#toFile} too: it needs none of them.
+     * the evidence to every member. Save {@link ProvenOffence#toFile} too: it needs none of them.
      */
-    default void onEvidence(Case found) {}
+    default void onEvidence(ProvenOffence found) {}
 }

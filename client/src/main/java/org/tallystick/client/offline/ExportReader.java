@@ -37,7 +37,7 @@ final class ExportReader {
         this.onProgress = onProgress;
     }
 
-    Verdict.OfExport verify(Roster roster) throws IOException, InvalidProofException {
+    FileVerdict.OfExport verify(Roster roster) throws IOException, InvalidProofException {
         try {
             take(ExportWriter.FIRST_LINE.length());
             Provenance provenance = ByteReader.decode(nextPart(), Provenance::read);
@@ -60,7 +60,8 @@ final class ExportReader {
             }
             check(in.read() < 0, "there are bytes after the export's end, at byte " + position);
             ChainAudit.Extent extent = Objects.requireNonNull(audit.extent());
-            return new Verdict.OfExport(provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
+            return new FileVerdict.OfExport(
+                    provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
         } catch (MalformedException e) {
             throw new InvalidProofException(
                     "the file is damaged in " + subject + ", from byte " + subjectAt + ": " + e.getMessage());

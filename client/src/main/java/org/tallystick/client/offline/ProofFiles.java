@@ -8,7 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.LongConsumer;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
@@ -23,7 +23,7 @@ public final class ProofFiles {
 
     private ProofFiles() {}
 
-    public static Verdict check(byte[] file, Roster roster) {
+    public static FileVerdict check(byte[] file, Roster roster) {
         try {
             return check(new ByteArrayInputStream(file), roster, bytes -> {});
         } catch (IOException e) {
@@ -36,7 +36,7 @@ public final class ProofFiles {
      *
      * @param onProgress hears how many bytes have been checked
      */
-    public static Verdict check(InputStream file, Roster roster, LongConsumer onProgress) throws IOException {
+    public static FileVerdict check(InputStream file, Roster roster, LongConsumer onProgress) throws IOException {
         var in = new BufferedInputStream(file);
         in.mark(LONGEST_LINE_BYTES);
         String start = new String(in.readNBytes(LONGEST_LINE_BYTES), StandardCharsets.ISO_8859_1);
@@ -44,15 +44,15 @@ public final class ProofFiles {
         try {
             if (start.startsWith(RECEIPT_LINE)) {
                 Receipt receipt = Receipt.verified(whole(in), roster);
-                return new Verdict.OfReceipt(receipt, receipt.latestRoster(roster), receipt.isConclusive(roster));
-            } else if (start.startsWith(Case.FIRST_LINE)) {
-                return new Verdict.OfEvidence(Case.fromFile(whole(in), roster));
+                return new FileVerdict.OfReceipt(receipt, receipt.latestRoster(roster), receipt.isConclusive(roster));
+            } else if (start.startsWith(ProvenOffence.FIRST_LINE)) {
+                return new FileVerdict.OfEvidence(ProvenOffence.fromFile(whole(in), roster));
             } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
                 return new ExportReader(in, onProgress).verify(roster);
             }
-            return new Verdict.Invalid("it does not begin like a receipt, an export or evidence");
+            return new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence");
         } catch (InvalidProofException e) {
-            return new Verdict.Invalid(String.valueOf(e.getMessage()));
+            return new FileVerdict.Invalid(String.valueOf(e.getMessage()));
         }
     }
 

@@ -34,7 +34,6 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
@@ -43,15 +42,16 @@ import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Succession;
 import org.tallystick.ledger.wire.ToClient;
 
 /** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
@@ -98,7 +98,7 @@ final class CertifiedLog {
 
     /** A recovery keeps so many of the partition's batches. */
     void recover(int partition, int keptHeight) {
-        view = Succession.firstViewOf((int) Succession.recoveryOf(view) + 1, MEMBERS);
+        view = LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(view) + 1, MEMBERS);
         of(partition).subList(keptHeight, of(partition).size()).clear();
         checkpoints.remove(partition);
         noteKept(partition);
@@ -113,7 +113,7 @@ final class CertifiedLog {
 
     private void noteKept(int partition) {
         ChainHead head = headAt(partition, of(partition).size());
-        kept.put(partition, new KeptHead((int) Succession.recoveryOf(view), head.height(), head.hash()));
+        kept.put(partition, new KeptHead((int) LeaderSchedule.recoveryOf(view), head.height(), head.hash()));
     }
 
     @Nullable
@@ -267,8 +267,8 @@ final class CertifiedLog {
         var votes = new ArrayList<SignedVote>();
         for (int signer = 0; signer < signers; signer++) {
             Signature signature =
-                    nodeKeys.get(signer).signing().sign(Endorsement.message(roster, 0, signer, 1, envelope.root()));
-            votes.add(new SignedVote(LeafSet.ALL, new Endorsement(signer, envelope.path(0), signature)));
+                    nodeKeys.get(signer).signing().sign(StatementProof.message(roster, 0, signer, 1, envelope.root()));
+            votes.add(new SignedVote(LeafSet.ALL, new StatementProof(signer, envelope.path(0), signature)));
         }
         return new CertifiedRange(
                 List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(view, batch), bundle.pathOf(0), votes));

@@ -190,9 +190,9 @@ class PublishingTest {
         PublisherEngine counted =
                 app.engine.newPublisher(PublisherOptions.DEFAULT.withInstance(1), bytes -> held[0] -= bytes);
         Consumer<OutgoingMessage> send = message -> {
-            Pending pending = Pending.of(message, Compression.NONE);
-            held[0] += pending.costBytes();
-            counted.send(pending);
+            PendingMessage pendingMessage = PendingMessage.of(message, Compression.NONE);
+            held[0] += pendingMessage.costBytes();
+            counted.send(pendingMessage);
         };
         List.of(
                         text("a"),

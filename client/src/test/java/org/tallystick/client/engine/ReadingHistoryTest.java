@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange.App;
-import org.tallystick.client.model.Extension;
+import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
@@ -184,10 +184,10 @@ class ReadingHistoryTest {
                                 real.id(), FIRST_ID, real.proof(), exchange.log.proveHistory(FIRST_ID, 3, 5))
                         : message);
 
-        Extension extension = exchange.await(client.proveExtension(positions.get(3)));
+        ExtensionProof extensionProof = exchange.await(client.proveExtension(positions.get(3)));
 
-        extension.verify(exchange.log.roster);
-        assertThat(storyFrom(extension.positionAtCheckpoint())).isEqualTo("f");
+        extensionProof.verify(exchange.log.roster);
+        assertThat(storyFrom(extensionProof.positionAtCheckpoint())).isEqualTo("f");
         assertThat(exchange.failureOf(client.proveExtension(withOtherHash(positions.get(3))))
                         .failure())
                 .isEqualTo(Failure.DIVERGED);

@@ -121,7 +121,8 @@ class RestartTest {
             PublisherEngine publisher, long sequence, String... texts) {
         List<Content> contents =
                 Arrays.stream(texts).map(each -> text(each).content()).toList();
-        return Pending.together(new TopicPartition(text("").topic(), 0), sequence, contents, Compression.NONE).stream()
+        return PendingMessage.together(new TopicPartition(text("").topic(), 0), sequence, contents, Compression.NONE)
+                .stream()
                 .map(publisher::send)
                 .toList();
     }

@@ -25,7 +25,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
@@ -47,7 +47,7 @@ final class ScriptedExchange {
     static final int HOME = 0;
 
     private static final long HOP_MICROS = 500;
-    private static final long GIVE_UP_MICROS = 120 * Agenda.SECONDS;
+    private static final long GIVE_UP_MICROS = 120 * Scheduler.SECONDS;
 
     private record Event(long atMicros, long order, Runnable task) {}
 
@@ -83,7 +83,7 @@ final class ScriptedExchange {
         final List<Message> messages = new ArrayList<>();
         final List<ClientException> errors = new ArrayList<>();
         final List<Gap> gaps = new ArrayList<>();
-        final List<Case> cases = new ArrayList<>();
+        final List<ProvenOffence> cases = new ArrayList<>();
         int member = -1;
         long wakeAtMicros;
 
@@ -106,7 +106,7 @@ final class ScriptedExchange {
         }
 
         @Override
-        public void onEvidence(Case found) {
+        public void onEvidence(ProvenOffence found) {
             cases.add(found);
         }
 
@@ -257,16 +257,16 @@ final class ScriptedExchange {
     }
 
     long wallMillis() {
-        return 1_800_000_000_000L + nowMicros / Agenda.MILLIS;
+        return 1_800_000_000_000L + nowMicros / Scheduler.MILLIS;
     }
 
     void runFor(long millis) {
-        run(() -> false, nowMicros + millis * Agenda.MILLIS);
+        run(() -> false, nowMicros + millis * Scheduler.MILLIS);
     }
 
     /** The clients' thread gets one turn, and then none for so long. What the members send meanwhile waits. */
     void starveClientsFor(long millis) {
-        nowMicros += millis * Agenda.MILLIS;
+        nowMicros += millis * Scheduler.MILLIS;
         for (App app : apps) {
             app.engine.setTime(nowMicros, wallMillis());
             app.engine.finishTurn();
@@ -281,7 +281,7 @@ final class ScriptedExchange {
         long startMicros = nowMicros;
         run(condition, nowMicros + GIVE_UP_MICROS);
         assertThat(condition.getAsBoolean()).as("reached in two minutes").isTrue();
-        return (nowMicros - startMicros) / Agenda.MILLIS;
+        return (nowMicros - startMicros) / Scheduler.MILLIS;
     }
 
     <T> T await(CompletableFuture<T> future) {

@@ -37,7 +37,7 @@ class SendWindowTest {
 
     private void acknowledge(int slices, long millis) {
         for (int i = 0; i < slices; i++) {
-            window.onAcknowledged(64 * 1024, millis * Agenda.MILLIS);
+            window.onAcknowledged(64 * 1024, millis * Scheduler.MILLIS);
         }
     }
 }

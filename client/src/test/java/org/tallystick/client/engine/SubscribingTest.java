@@ -25,9 +25,9 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.wire.ToClient;
 
 class SubscribingTest {
@@ -80,11 +80,11 @@ class SubscribingTest {
 
     private static CertifiedRange signedOnlyByTheFirstTwo(CertifiedRange range) {
         QuorumProof genuine = range.certificate();
-        Endorsement own = genuine.votes().get(0).endorsement();
+        StatementProof own = genuine.votes().get(0).endorsement();
         List<SignedVote> votes = genuine.votes().stream()
                 .map(vote -> vote.signer() < 2
                         ? vote
-                        : new SignedVote(vote.leaves(), new Endorsement(vote.signer(), own.path(), own.signature())))
+                        : new SignedVote(vote.leaves(), new StatementProof(vote.signer(), own.path(), own.signature())))
                 .toList();
         return new CertifiedRange(
                 range.batches(), new QuorumProof(genuine.phase(), genuine.leaf(), genuine.path(), votes));

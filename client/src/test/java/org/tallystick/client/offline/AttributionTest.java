@@ -8,8 +8,8 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.governance.Audit;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GovernanceAudit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -17,14 +17,14 @@ import org.tallystick.ledger.proof.InvalidProofException;
 
 /** The seat of customs goes to a newcomer, who must not be named for anything that customs logged. */
 class AttributionTest {
-    private final Mint mint = Mint.ofSeven();
+    private final ProofFactory proofFactory = ProofFactory.ofSeven();
 
     @Test
     void aMessageNamesTheMemberThatHeldTheSeatWhenItWasLogged() throws InvalidProofException {
-        Batch before = mint.batch(mint.genesis(Mint.PARTITION), "We owe ten million");
-        mint.changeSeat(0, "newcomer");
-        Batch between = mint.batch(before.head(), "We owe nothing");
-        mint.changeSeat(0, "latecomer");
+        Batch before = proofFactory.batch(proofFactory.genesis(ProofFactory.PARTITION), "We owe ten million");
+        proofFactory.changeSeat(0, "newcomer");
+        Batch between = proofFactory.batch(before.head(), "We owe nothing");
+        proofFactory.changeSeat(0, "latecomer");
 
         assertThat(deliver(before).publisherMember()).isEqualTo("customs");
         assertThat(deliver(between).publisherMember()).isEqualTo("newcomer");
@@ -33,22 +33,25 @@ class AttributionTest {
     @Test
     void soDoesAGovernanceRecordWithoutEffect() throws InvalidProofException {
         int log = Catalog.GOVERNANCE_PARTITION;
-        CertifiedRange junk = mint.certified(mint.batch(mint.genesis(log), mint.slice(log, 0, List.of(new byte[1]))));
-        mint.changeSeat(0, "newcomer");
+        CertifiedRange junk = proofFactory.certified(
+                proofFactory.batch(proofFactory.genesis(log), proofFactory.slice(log, 0, List.of(new byte[1]))));
+        proofFactory.changeSeat(0, "newcomer");
 
-        assertThat(Audit.of(mint.roster, List.of(junk)).ignored())
-                .extracting(Audit.Ignored::loggedBy)
+        assertThat(GovernanceAudit.of(proofFactory.roster, List.of(junk)).ignored())
+                .extracting(GovernanceAudit.Ignored::loggedBy)
                 .containsExactly("customs/release-desk");
     }
 
     @Test
     void aSuccessorThatCertifiesAnInheritedBatchIsNamedAsItsSignerAndNotAsItsPublisher() throws InvalidProofException {
-        Batch inherited = mint.batch(mint.genesis(Mint.PARTITION), "We owe ten million");
-        mint.changeSeat(0, "newcomer");
-        Receipt receipt = mint.receipt(mint.certified(inherited));
+        Batch inherited = proofFactory.batch(proofFactory.genesis(ProofFactory.PARTITION), "We owe ten million");
+        proofFactory.changeSeat(0, "newcomer");
+        Receipt receipt = proofFactory.receipt(proofFactory.certified(inherited));
 
-        assertThat(receipt.publisherMember(mint.roster)).isEqualTo("customs");
-        assertThat(receipt.signerNames(mint.roster)).startsWith("newcomer").doesNotContain("customs");
+        assertThat(receipt.publisherMember(proofFactory.roster)).isEqualTo("customs");
+        assertThat(receipt.signerNames(proofFactory.roster))
+                .startsWith("newcomer")
+                .doesNotContain("customs");
     }
 
     private Message deliver(Batch batch) {
@@ -56,7 +59,7 @@ class AttributionTest {
         return new Message(
                 Position.after(new TopicPartition("payments", 0), batch.head()),
                 slice.header().publisher(),
-                mint.roster,
+                proofFactory.roster,
                 0,
                 slice.records().views().get(0),
                 new Message.Source(1, false));

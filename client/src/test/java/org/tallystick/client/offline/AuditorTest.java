@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -26,25 +26,25 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.wire.Problem;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** Seven members, each of which serves its own list of ranges, one for each height. */
 class AuditorTest {
-    private static final AuditedLog LOG = new AuditedLog(0, Mint.PARTITION, "releases/0");
+    private static final AuditedLog LOG = new AuditedLog(0, ProofFactory.PARTITION, "releases/0");
 
-    private final Mint mint = Mint.ofSeven();
+    private final ProofFactory proofFactory = ProofFactory.ofSeven();
     private final List<CertifiedRange> truth = new ArrayList<>();
     private final Map<Integer, List<CertifiedRange>> copies = new HashMap<>();
     private final Map<Integer, UnaryOperator<ToClient>> lies = new HashMap<>();
     private final AuditReport report = new AuditReport();
-    private final Auditor auditor = new Auditor(() -> mint.roster, this::ask);
+    private final Auditor auditor = new Auditor(() -> proofFactory.roster, this::ask);
 
     AuditorTest() {
-        ChainHead head = mint.genesis(Mint.PARTITION);
+        ChainHead head = proofFactory.genesis(ProofFactory.PARTITION);
         for (int offset = 0; offset < 6; offset++) {
-            truth.add(mint.certified(mint.batch(head, "message " + offset)));
+            truth.add(proofFactory.certified(proofFactory.batch(head, "message " + offset)));
             head = truth.get(offset).last().head();
         }
     }
@@ -62,11 +62,11 @@ class AuditorTest {
         forged.set(
                 2,
                 new CertifiedRange(
-                        List.of(mint.batch(truth.get(1).last().head(), "forged")),
+                        List.of(proofFactory.batch(truth.get(1).last().head(), "forged")),
                         truth.get(2).certificate()));
         copies.put(0, forged);
-        lies.put(1, atHeight(4, new ToClient.Failed(0, Mint.PARTITION, Problem.DAMAGED)));
-        lies.put(2, atHeight(2, new ToClient.Fetched(0, Mint.PARTITION, truth.get(2))));
+        lies.put(1, atHeight(4, new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.DAMAGED)));
+        lies.put(2, atHeight(2, new ToClient.Fetched(0, ProofFactory.PARTITION, truth.get(2))));
         lies.put(3, atHeight(5, new ToClient.Trimmed(0, checkpointTrimming(0))));
 
         assertThat(problems())
@@ -89,7 +89,7 @@ class AuditorTest {
     @Test
     void membersThatSayThatTheAuditorMayNotReadAreNamedAndTheRestIsStillCompared() throws InterruptedException {
         for (int liar = 0; liar < 2; liar++) {
-            lies.put(liar, answer -> new ToClient.Failed(0, Mint.PARTITION, Problem.FORBIDDEN));
+            lies.put(liar, answer -> new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.FORBIDDEN));
         }
 
         assertThat(problems())
@@ -101,9 +101,10 @@ class AuditorTest {
 
     @Test
     void aForkThatIsCertifiedOnlyAtALaterHeightStillYieldsEvidence() throws InterruptedException {
-        Batch rival = mint.batch(truth.get(3).last().head(), "rival");
-        Batch child = mint.batch(rival.head(), "message 5");
-        var branch = new CertifiedRange(List.of(rival, child), mint.votes(Phase.ATTEST, 1, child, 0, 1, 2, 3, 5));
+        Batch rival = proofFactory.batch(truth.get(3).last().head(), "rival");
+        Batch child = proofFactory.batch(rival.head(), "message 5");
+        var branch =
+                new CertifiedRange(List.of(rival, child), proofFactory.votes(Phase.ATTEST, 1, child, 0, 1, 2, 3, 5));
         copies.put(
                 5,
                 Stream.concat(truth.stream().limit(4), Stream.of(branch, branch))
@@ -114,14 +115,18 @@ class AuditorTest {
                 .asString()
                 .contains("height 5 (offset 4) is certified twice", "differ at offset 4");
         assertThat(report.summary().cases())
-                .extracting(Case::names)
+                .extracting(ProvenOffence::names)
                 .containsExactly("customs, south-port, shipping-line");
     }
 
     @Test
     void anExportGoesOnFromAnotherMemberAndNoMemberCanMakeItSkip() throws Exception {
-        lies.put(0, answer -> answer instanceof ToClient.Located ? new ToClient.Located(0, Mint.PARTITION, 5) : answer);
-        lies.put(1, atHeight(4, new ToClient.Failed(0, Mint.PARTITION, Problem.DAMAGED)));
+        lies.put(
+                0,
+                answer -> answer instanceof ToClient.Located
+                        ? new ToClient.Located(0, ProofFactory.PARTITION, 5)
+                        : answer);
+        lies.put(1, atHeight(4, new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.DAMAGED)));
 
         assertThat(export(2, 5)).contains("\"firstOffset\":\"2\",\"nextOffset\":\"5\"");
         assertThat(report.summary().problems()).hasSize(2).first().asString().contains("customs skips offset 2");
@@ -136,8 +141,8 @@ class AuditorTest {
 
     private String export(long from, long end) throws IOException, InterruptedException {
         var file = new ByteArrayOutputStream();
-        auditor.export(LOG, mint.placement(), from, end, file, report);
-        return ProofFiles.check(file.toByteArray(), mint.roster).toJson();
+        auditor.export(LOG, proofFactory.placement(), from, end, file, report);
+        return ProofFiles.check(file.toByteArray(), proofFactory.roster).toJson();
     }
 
     private List<String> problems() throws InterruptedException {
@@ -148,10 +153,10 @@ class AuditorTest {
     private CertifiedCheckpoint checkpointTrimming(int height) {
         ChainHead head = truth.get(5).last().head();
         ChainHead start = height == 0
-                ? mint.genesis(Mint.PARTITION)
+                ? proofFactory.genesis(ProofFactory.PARTITION)
                 : truth.get(height - 1).last().head();
         var checkpoint = new Checkpoint(Snapshot.empty(head), Snapshot.empty(start), Retention.DEFAULT);
-        return CertifiedCheckpoint.of(mint.certified(Batch.checkpointAfter(head, 0, 0, 0, 0, checkpoint)), 0);
+        return CertifiedCheckpoint.of(proofFactory.certified(Batch.checkpointAfter(head, 0, 0, 0, 0, checkpoint)), 0);
     }
 
     private static UnaryOperator<ToClient> atHeight(long height, ToClient instead) {
@@ -169,13 +174,16 @@ class AuditorTest {
         ToClient answer;
         if (request instanceof ToNode.Fetch fetch) {
             int next = (int) fetch.afterHeight();
-            answer = new ToClient.Fetched(0, Mint.PARTITION, next < copy.size() ? copy.get(next) : null);
+            answer = new ToClient.Fetched(0, ProofFactory.PARTITION, next < copy.size() ? copy.get(next) : null);
         } else if (request instanceof ToNode.Locate locate) {
-            answer = new ToClient.Located(0, Mint.PARTITION, locate.offset() < copy.size() ? locate.offset() + 1 : 0);
+            answer = new ToClient.Located(
+                    0, ProofFactory.PARTITION, locate.offset() < copy.size() ? locate.offset() + 1 : 0);
         } else {
             CertifiedRange last = copy.get(copy.size() - 1);
             answer = new ToClient.HeadProof(
-                    0, Mint.PARTITION, CertifiedHeader.of(last, last.batches().size() - 1));
+                    0,
+                    ProofFactory.PARTITION,
+                    CertifiedHeader.of(last, last.batches().size() - 1));
         }
         return CompletableFuture.completedFuture(
                 lies.getOrDefault(member, UnaryOperator.identity()).apply(answer));

@@ -22,16 +22,16 @@ class DamagedFilesTest {
 
     @Test
     void noChangedByteAndNoCutGoesUnnoticed() throws Exception {
-        Map<String, Vector> all = VectorsTest.all();
+        Map<String, ProofVector> all = VectorsTest.all();
         for (String name : EXHAUSTED) {
-            Vector vector = Objects.requireNonNull(all.get(name));
-            for (int at = 0; at < vector.bytes().length; at++) {
-                byte[] changed = vector.bytes().clone();
+            ProofVector proofVector = Objects.requireNonNull(all.get(name));
+            for (int at = 0; at < proofVector.bytes().length; at++) {
+                byte[] changed = proofVector.bytes().clone();
                 changed[at] ^= (byte) (1 << at % 8);
-                for (byte[] damaged : List.of(changed, Arrays.copyOf(vector.bytes(), at))) {
-                    assertThat(ProofFiles.check(damaged, vector.roster()))
+                for (byte[] damaged : List.of(changed, Arrays.copyOf(proofVector.bytes(), at))) {
+                    assertThat(ProofFiles.check(damaged, proofVector.roster()))
                             .as("%s at byte %d", name, at)
-                            .isInstanceOf(Verdict.Invalid.class);
+                            .isInstanceOf(FileVerdict.Invalid.class);
                 }
             }
         }
@@ -39,27 +39,28 @@ class DamagedFilesTest {
 
     @Test
     void splicesAndExtremeNumbersProveNothingNew() throws Exception {
-        List<Vector> vectors = List.copyOf(VectorsTest.all().values());
+        List<ProofVector> vectors = List.copyOf(VectorsTest.all().values());
         Set<String> truths = vectors.stream()
-                .filter(Vector::isValid)
-                .map(vector -> claimOf(ProofFiles.check(vector.bytes(), vector.roster())))
+                .filter(ProofVector::isValid)
+                .map(proofVector -> claimOf(ProofFiles.check(proofVector.bytes(), proofVector.roster())))
                 .collect(Collectors.toSet());
         var random = new Random(1);
         for (int i = 0; i < MUTATIONS; i++) {
-            Vector vector = vectors.get(random.nextInt(vectors.size()));
+            ProofVector proofVector = vectors.get(random.nextInt(vectors.size()));
             byte[] donor = vectors.get(random.nextInt(vectors.size())).bytes();
-            Verdict verdict = ProofFiles.check(mutate(vector.bytes(), donor, random), vector.roster());
-            if (!(verdict instanceof Verdict.Invalid)) {
-                assertThat(claimOf(verdict))
-                        .as("mutation %d, of %s", i, vector.name())
+            FileVerdict fileVerdict =
+                    ProofFiles.check(mutate(proofVector.bytes(), donor, random), proofVector.roster());
+            if (!(fileVerdict instanceof FileVerdict.Invalid)) {
+                assertThat(claimOf(fileVerdict))
+                        .as("mutation %d, of %s", i, proofVector.name())
                         .isIn(truths);
             }
         }
     }
 
     /** A splice may well carry another roster's changes, and so make a true file more or less conclusive. */
-    private static String claimOf(Verdict verdict) {
-        return verdict.toJson().replaceAll("\"(conclusive|retired)\":\\w+", "");
+    private static String claimOf(FileVerdict fileVerdict) {
+        return fileVerdict.toJson().replaceAll("\"(conclusive|retired)\":\\w+", "");
     }
 
     private static byte[] mutate(byte[] file, byte[] donor, Random random) {

@@ -2,27 +2,27 @@ package org.tallystick.client.offline;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.Offence;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Most of the invalid ones are pairs of genuine votes that an honest node may cast. */
-final class EvidenceVectors extends Vector.Maker {
+final class EvidenceVectors extends ProofVector.Maker {
     private static final long VIEW = 9;
-    private static final int LEADER = Succession.leader(Mint.PARTITION, VIEW, 7);
+    private static final int LEADER = LeaderSchedule.leader(ProofFactory.PARTITION, VIEW, 7);
     private static final int FOLLOWER = (LEADER + 1) % 7;
     private static final String NO_CONFLICT = "do not conflict";
 
-    private final Batch rival = mint.batch(genesis, "Release MSKU-6666");
+    private final Batch rival = proofFactory.batch(genesis, "Release MSKU-6666");
 
-    List<Vector> make() throws InvalidProofException {
+    List<ProofVector> make() throws InvalidProofException {
         addForks();
         addVotesOfOneView();
         addOtherKeys();
@@ -30,46 +30,64 @@ final class EvidenceVectors extends Vector.Maker {
     }
 
     private void addForks() {
-        QuorumProof one = mint.votes(Phase.ATTEST, 0, rival, 2, 3, 4);
-        QuorumProof other = mint.votes(Phase.ATTEST, VIEW, first, 2, 3, 4);
-        byte[] good = file(mint, one, other);
+        QuorumProof one = proofFactory.votes(Phase.ATTEST, 0, rival, 2, 3, 4);
+        QuorumProof other = proofFactory.votes(Phase.ATTEST, VIEW, first, 2, 3, 4);
+        byte[] good = file(proofFactory, one, other);
         valid("fork", good, "'name':'south-port','retired':false},{'member':3,'name':'shipping-line'");
-        QuorumProof above = mint.votes(Phase.ATTEST, VIEW, third, 2, 3, 4);
-        valid("fork-at-two-heights", file(mint, one, above, second, third), "'offence':'fork','group':0,'height':'1'");
-        long recovered = Succession.firstViewOf(1, 7);
-        QuorumProof afterRecovery = mint.votes(Phase.ATTEST, recovered, first, 2, 3, 4);
-        invalid("recovery-in-between", file(mint, one, afterRecovery), NO_CONFLICT);
+        QuorumProof above = proofFactory.votes(Phase.ATTEST, VIEW, third, 2, 3, 4);
+        valid(
+                "fork-at-two-heights",
+                file(proofFactory, one, above, second, third),
+                "'offence':'fork','group':0,'height':'1'");
+        long recovered = LeaderSchedule.firstViewOf(1, 7);
+        QuorumProof afterRecovery = proofFactory.votes(Phase.ATTEST, recovered, first, 2, 3, 4);
+        invalid("recovery-in-between", file(proofFactory, one, afterRecovery), NO_CONFLICT);
         valid(
                 "fork-after-a-recovery",
-                file(mint, mint.votes(Phase.ATTEST, recovered + 1, rival, 2, 3, 4), afterRecovery),
+                file(proofFactory, proofFactory.votes(Phase.ATTEST, recovered + 1, rival, 2, 3, 4), afterRecovery),
                 "'offence':'fork'");
-        invalid("one-history", file(mint, other, above, second, third), NO_CONFLICT);
-        invalid("link-missing", file(mint, one, above), NO_CONFLICT);
-        invalid("link-starts-too-high", file(mint, other, above, third), NO_CONFLICT);
-        invalid("link-ends-elsewhere", file(mint, one, above, second), NO_CONFLICT);
-        invalid("link-is-broken", file(mint, other, above, mint.batch(rival.head(), "Pay 100"), third), NO_CONFLICT);
-        invalid("one-batch-in-two-views", file(mint, mint.votes(Phase.ATTEST, 0, first, 2, 3, 4), other), NO_CONFLICT);
-        QuorumProof elsewhere = mint.votes(Phase.ATTEST, new Leaf(4, 0, 1, rival.hash()), LeafSet.ALL, 2, 3, 4);
-        invalid("two-partitions", file(mint, elsewhere, other), NO_CONFLICT);
+        invalid("one-history", file(proofFactory, other, above, second, third), NO_CONFLICT);
+        invalid("link-missing", file(proofFactory, one, above), NO_CONFLICT);
+        invalid("link-starts-too-high", file(proofFactory, other, above, third), NO_CONFLICT);
+        invalid("link-ends-elsewhere", file(proofFactory, one, above, second), NO_CONFLICT);
+        invalid(
+                "link-is-broken",
+                file(proofFactory, other, above, proofFactory.batch(rival.head(), "Pay 100"), third),
+                NO_CONFLICT);
+        invalid(
+                "one-batch-in-two-views",
+                file(proofFactory, proofFactory.votes(Phase.ATTEST, 0, first, 2, 3, 4), other),
+                NO_CONFLICT);
+        QuorumProof elsewhere = proofFactory.votes(Phase.ATTEST, new Leaf(4, 0, 1, rival.hash()), LeafSet.ALL, 2, 3, 4);
+        invalid("two-partitions", file(proofFactory, elsewhere, other), NO_CONFLICT);
         invalid(
                 "leaf-left-out",
-                file(mint, mint.votes(Phase.ATTEST, one.leaf(), leavingOut(1), 2, 3, 4), other),
+                file(proofFactory, proofFactory.votes(Phase.ATTEST, one.leaf(), leavingOut(1), 2, 3, 4), other),
                 "leaves this batch out");
-        invalid("other-signers", file(mint, mint.votes(Phase.ATTEST, 0, rival, 2, 3, 5), other), "signers differ");
+        invalid(
+                "other-signers",
+                file(proofFactory, proofFactory.votes(Phase.ATTEST, 0, rival, 2, 3, 5), other),
+                "signers differ");
         invalid(
                 "no-signers",
-                file(mint, mint.votes(Phase.ATTEST, 0, rival), mint.votes(Phase.ATTEST, 0, first)),
+                file(
+                        proofFactory,
+                        proofFactory.votes(Phase.ATTEST, 0, rival),
+                        proofFactory.votes(Phase.ATTEST, 0, first)),
                 "signers differ");
         invalid(
                 "signer-twice",
-                file(mint, mint.votes(Phase.ATTEST, 0, rival, 2, 2), mint.votes(Phase.ATTEST, 0, first, 2, 2)),
+                file(
+                        proofFactory,
+                        proofFactory.votes(Phase.ATTEST, 0, rival, 2, 2),
+                        proofFactory.votes(Phase.ATTEST, 0, first, 2, 2)),
                 "not in order");
-        QuorumProof prepared = mint.votes(Phase.PREPARE, 0, rival, 2, 3, 4);
+        QuorumProof prepared = proofFactory.votes(Phase.PREPARE, 0, rival, 2, 3, 4);
         invalid(
                 "prepare-passed-off",
-                file(mint, new QuorumProof(Phase.ATTEST, one.leaf(), one.path(), prepared.votes()), other),
+                file(proofFactory, new QuorumProof(Phase.ATTEST, one.leaf(), one.path(), prepared.votes()), other),
                 "signature is wrong");
-        invalid("another-exchange", good, new Mint("rival", 7).roster, "signature is wrong");
+        invalid("another-exchange", good, new ProofFactory("rival", 7).roster, "signature is wrong");
         invalid("cut-short", resized(good, -1), "ends too early");
         invalid("bytes-left-over", resized(good, 1), "left over");
     }
@@ -91,27 +109,27 @@ final class EvidenceVectors extends Vector.Maker {
         invalid(
                 "prepares-at-two-heights",
                 file(
-                        mint,
-                        mint.votes(Phase.PREPARE, VIEW, rival, 1),
-                        mint.votes(Phase.PREPARE, VIEW, second, 1),
+                        proofFactory,
+                        proofFactory.votes(Phase.PREPARE, VIEW, rival, 1),
+                        proofFactory.votes(Phase.PREPARE, VIEW, second, 1),
                         second),
                 NO_CONFLICT);
         for (int partition : new int[] {50, 131, 4999}) {
             long view = (1L << 61) + partition;
-            int leader = Succession.leader(partition, view, 7);
+            int leader = LeaderSchedule.leader(partition, view, 7);
             QuorumProof one =
-                    mint.votes(Phase.PREPARE, new Leaf(partition, view, 8, rival.hash()), LeafSet.ALL, leader);
+                    proofFactory.votes(Phase.PREPARE, new Leaf(partition, view, 8, rival.hash()), LeafSet.ALL, leader);
             QuorumProof other =
-                    mint.votes(Phase.ATTEST, new Leaf(partition, view, 8, first.hash()), LeafSet.ALL, leader);
-            valid("leader-of-partition-" + partition, file(mint, one, other), "'member':" + leader);
+                    proofFactory.votes(Phase.ATTEST, new Leaf(partition, view, 8, first.hash()), LeafSet.ALL, leader);
+            valid("leader-of-partition-" + partition, file(proofFactory, one, other), "'member':" + leader);
         }
     }
 
     private void addOtherKeys() throws InvalidProofException {
-        Mint grown = Mint.ofSeven();
+        ProofFactory grown = ProofFactory.ofSeven();
         grown.addGroup();
         valid("added-group", file(grown, attested(grown, rival), attested(grown, first)), "'group':1");
-        invalid("two-groups", file(grown, attested(mint, rival), attested(grown, first)), "signature is wrong");
+        invalid("two-groups", file(grown, attested(proofFactory, rival), attested(grown, first)), "signature is wrong");
         QuorumProof one = attested(grown, rival);
         QuorumProof other = attested(grown, first);
         // The change names no node of the added group, so the leaver's stays.
@@ -119,7 +137,7 @@ final class EvidenceVectors extends Vector.Maker {
         grown.changeSeat(3, "ferry-line");
         grown.group = 1;
         valid("node-that-a-leaver-kept", file(grown, one, other), "'name':'shipping-line','retired':false");
-        Mint joined = Mint.ofSeven();
+        ProofFactory joined = ProofFactory.ofSeven();
         joined.changeSeat(3, "ferry-line");
         joined.addGroup();
         valid(
@@ -127,7 +145,7 @@ final class EvidenceVectors extends Vector.Maker {
                 file(joined, attested(joined, rival), attested(joined, first)),
                 "'name':'ferry-line','retired':false");
 
-        Mint later = Mint.ofSeven();
+        ProofFactory later = ProofFactory.ofSeven();
         later.changeSeat(3, "ferry-line");
         valid(
                 "new-member",
@@ -135,22 +153,28 @@ final class EvidenceVectors extends Vector.Maker {
                 "'name':'ferry-line','retired':false");
         valid(
                 "former-member",
-                file(later, attested(mint, rival), attested(mint, first)),
+                file(later, attested(proofFactory, rival), attested(proofFactory, first)),
                 "'name':'shipping-line','retired':true");
-        invalid("two-keys-of-one-seat", file(later, attested(mint, rival), attested(later, first)), "different keys");
+        invalid(
+                "two-keys-of-one-seat",
+                file(later, attested(proofFactory, rival), attested(later, first)),
+                "different keys");
     }
 
-    private static QuorumProof attested(Mint exchange, Batch batch) {
+    private static QuorumProof attested(ProofFactory exchange, Batch batch) {
         return exchange.votes(Phase.ATTEST, 0, batch, 3);
     }
 
     private byte[] pair(Phase phase, Phase otherPhase, long otherView, int signer) {
-        return file(mint, mint.votes(phase, VIEW, rival, signer), mint.votes(otherPhase, otherView, first, signer));
+        return file(
+                proofFactory,
+                proofFactory.votes(phase, VIEW, rival, signer),
+                proofFactory.votes(otherPhase, otherView, first, signer));
     }
 
-    private static byte[] file(Mint exchange, QuorumProof one, QuorumProof other, Batch... link) {
+    private static byte[] file(ProofFactory exchange, QuorumProof one, QuorumProof other, Batch... link) {
         var evidence = new Evidence(
                 exchange.group, one, other, Stream.of(link).map(Batch::header).toList());
-        return new Case(evidence, Offence.FORK, List.of()).toFile(exchange.roster);
+        return new ProvenOffence(evidence, Offence.FORK, List.of()).toFile(exchange.roster);
     }
 }

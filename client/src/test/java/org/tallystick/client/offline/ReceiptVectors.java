@@ -29,7 +29,6 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
@@ -38,9 +37,10 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.PlacementProof;
 import org.tallystick.ledger.proof.Provenance;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.proof.Setting;
+import org.tallystick.ledger.proof.RosterProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
@@ -48,10 +48,10 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.SeatChange;
 
 /** These also cover certificates, charters and roster changes, which the other kinds share. */
-final class ReceiptVectors extends Vector.Maker {
-    private final Receipt receipt = mint.receipt(mint.certified(first));
+final class ReceiptVectors extends ProofVector.Maker {
+    private final Receipt receipt = proofFactory.receipt(proofFactory.certified(first));
 
-    List<Vector> make() throws InvalidProofException {
+    List<ProofVector> make() throws InvalidProofException {
         addPlain();
         addCertificates();
         addCraftedSignatures();
@@ -72,22 +72,26 @@ final class ReceiptVectors extends Vector.Maker {
                 "'topic':'customs.releases','partition':1,'group':0,'publisher':{'member':'customs','app':'release-desk'},'offset':'4'");
         valid(
                 "through-descendants",
-                mint.receipt(mint.certified(first, second, third)).encode(),
+                proofFactory
+                        .receipt(proofFactory.certified(first, second, third))
+                        .encode(),
                 "'sequence':'4'");
-        var far = new ChainHead(Mint.PARTITION, (1L << 61) + 1, (1L << 60) + 1, 1L << 55, 0, first.hash());
+        var far = new ChainHead(ProofFactory.PARTITION, (1L << 61) + 1, (1L << 60) + 1, 1L << 55, 0, first.hash());
         valid(
                 "huge-numbers",
-                mint.receipt(mint.certified(mint.batch(far, "far"))).encode(),
+                proofFactory
+                        .receipt(proofFactory.certified(proofFactory.batch(far, "far")))
+                        .encode(),
                 "'1152921504606846977'");
-        var small = new Mint("four", 4);
-        Batch lone = small.batch(small.genesis(Mint.PARTITION), "Three of four");
+        var small = new ProofFactory("four", 4);
+        Batch lone = small.batch(small.genesis(ProofFactory.PARTITION), "Three of four");
         valid(
                 "four-members",
                 with(small, lone, small.votes(Phase.ATTEST, 0, lone, 3, 1, 0)),
                 small.roster,
                 "'offset':'0'");
         invalid("another-exchange", good, small.roster, "signer");
-        invalid("same-size-exchange", good, new Mint("rival", 7).roster, "signature is wrong");
+        invalid("same-size-exchange", good, new ProofFactory("rival", 7).roster, "signature is wrong");
         invalid("altered-record", replace(good, "4711", "6666"), "not the one that was logged");
         invalid("altered-publisher", replace(good, "release-desk", "release-disk"), "not in the batch");
         invalid("cut-short", resized(good, -1), "ends too early");
@@ -100,21 +104,30 @@ final class ReceiptVectors extends Vector.Maker {
                 "altered-offset",
                 new Receipt(receipt.provenance(), receipt.record(), receipt.path(), moved).encode(),
                 "not in the batch");
-        invalid("broken-chain", mint.receipt(mint.certified(first, third)).encode(), "chain is broken");
+        invalid(
+                "broken-chain",
+                proofFactory.receipt(proofFactory.certified(first, third)).encode(),
+                "chain is broken");
     }
 
     private void addCertificates() {
         Leaf leaf = Leaf.of(1, first);
-        valid("all-seven", with(mint.votes(Phase.ATTEST, 1, first, 6, 5, 4, 3, 2, 1, 0)), "'conclusive':true");
-        valid("other-leaf-left-out", with(mint.votes(Phase.ATTEST, leaf, leavingOut(2), Mint.QUORUM)), "'offset':'4'");
+        valid("all-seven", with(proofFactory.votes(Phase.ATTEST, 1, first, 6, 5, 4, 3, 2, 1, 0)), "'conclusive':true");
+        valid(
+                "other-leaf-left-out",
+                with(proofFactory.votes(Phase.ATTEST, leaf, leavingOut(2), ProofFactory.QUORUM)),
+                "'offset':'4'");
         invalid(
                 "own-leaf-left-out",
-                with(mint.votes(Phase.ATTEST, leaf, leavingOut(1), Mint.QUORUM)),
+                with(proofFactory.votes(Phase.ATTEST, leaf, leavingOut(1), ProofFactory.QUORUM)),
                 "leaves this batch out");
-        invalid("four-votes", with(mint.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3)), "too few");
-        invalid("signer-twice", with(mint.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3, 4, 4)), "twice");
-        invalid("commits", with(mint.votes(Phase.COMMIT, 1, first, Mint.QUORUM)), "not attestations");
-        invalid("another-batchs-certificate", with(mint.votes(Phase.ATTEST, 1, second, Mint.QUORUM)), "another batch");
+        invalid("four-votes", with(proofFactory.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3)), "too few");
+        invalid("signer-twice", with(proofFactory.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3, 4, 4)), "twice");
+        invalid("commits", with(proofFactory.votes(Phase.COMMIT, 1, first, ProofFactory.QUORUM)), "not attestations");
+        invalid(
+                "another-batchs-certificate",
+                with(proofFactory.votes(Phase.ATTEST, 1, second, ProofFactory.QUORUM)),
+                "another batch");
         QuorumProof good = receipt.proof().batch().certificate();
         var resized = new MerklePath(1, 4, good.path().siblings());
         invalid(
@@ -122,7 +135,7 @@ final class ReceiptVectors extends Vector.Maker {
                 with(new QuorumProof(Phase.ATTEST, leaf, resized, good.votes())),
                 "signature is wrong");
         var extra = new ArrayList<>(good.votes());
-        extra.add(mint.votes(Phase.ATTEST, 2, first, 5).votes().get(0));
+        extra.add(proofFactory.votes(Phase.ATTEST, 2, first, 5).votes().get(0));
         invalid("bad-sixth-vote", with(new QuorumProof(Phase.ATTEST, leaf, good.path(), extra)), "signature is wrong");
     }
 
@@ -131,44 +144,49 @@ final class ReceiptVectors extends Vector.Maker {
         var bundle = new BundleId(good.path().rootFrom(good.leaf().hashAt(1)), 3);
         MerklePath path = good.votes().get(0).endorsement().path();
         Digest root = path.rootFrom(MerkleTree.leafHash(Phase.ATTEST.statement(bundle, LeafSet.ALL)));
-        byte[] message = Endorsement.message(founding, 0, 0, 2, root);
+        byte[] message = StatementProof.message(founding, 0, 0, 2, root);
         Function<Signature, byte[]> signedWith = signature -> {
             var votes = new ArrayList<>(good.votes());
-            votes.set(0, new SignedVote(LeafSet.ALL, new Endorsement(0, path, signature)));
+            votes.set(0, new SignedVote(LeafSet.ALL, new StatementProof(0, path, signature)));
             return with(new QuorumProof(Phase.ATTEST, good.leaf(), good.path(), votes));
         };
         valid(
                 "vote-with-nonce-one",
-                signedWith.apply(CraftedSignatures.withNonceOne(mint.keyOf(0), message)),
+                signedWith.apply(CraftedSignatures.withNonceOne(proofFactory.keyOf(0), message)),
                 "'offset':'4'");
-        CraftedSignatures.under(mint.keyOf(0), message)
+        CraftedSignatures.under(proofFactory.keyOf(0), message)
                 .forEach((name, crafted) -> invalid("vote-" + name, signedWith.apply(crafted), "member's signature"));
-        CraftedSignatures.badKeys(mint.app.signing()).forEach((name, key) -> {
-            Batch batch = mint.batch(genesis, underBadKey(mint, key));
-            invalid("publisher-" + name, mint.receipt(mint.certified(batch)).encode(), "publisher's signature");
+        CraftedSignatures.badKeys(proofFactory.app.signing()).forEach((name, key) -> {
+            Batch batch = proofFactory.batch(genesis, underBadKey(proofFactory, key));
+            invalid(
+                    "publisher-" + name,
+                    proofFactory.receipt(proofFactory.certified(batch)).encode(),
+                    "publisher's signature");
         });
     }
 
-    static Slice underBadKey(Mint mint, VerifyingKey key) {
-        Records records = mint.slice(0, "Disowned", "twice").records();
-        var app =
-                new AppId(1, "rogue", new PublicKeys(key, mint.app.publicKeys().agreement()));
-        var header = new SliceHeader(new PublisherId(app, 0), Mint.PARTITION, 0, 0, records.count(), records.root());
-        Credential credential = Credential.issue(mint.roster.exchange(), mint.authorities.get(1), app);
-        Authorship proper = Authorship.sign(mint.roster.exchange(), credential, mint.app.signing(), List.of(header))
+    static Slice underBadKey(ProofFactory proofFactory, VerifyingKey key) {
+        Records records = proofFactory.slice(0, "Disowned", "twice").records();
+        var app = new AppId(
+                1, "rogue", new PublicKeys(key, proofFactory.app.publicKeys().agreement()));
+        var header =
+                new SliceHeader(new PublisherId(app, 0), ProofFactory.PARTITION, 0, 0, records.count(), records.root());
+        Credential credential = Credential.issue(proofFactory.roster.exchange(), proofFactory.authorities.get(1), app);
+        Authorship proper = Authorship.sign(
+                        proofFactory.roster.exchange(), credential, proofFactory.app.signing(), List.of(header))
                 .get(0);
-        byte[] message = proper.signedMessage(mint.roster.exchange(), header);
+        byte[] message = proper.signedMessage(proofFactory.roster.exchange(), header);
         return new Slice(
                 header,
                 new Authorship(
                         proper.path(),
-                        CraftedSignatures.underBadKey(mint.app.signing(), key, message),
+                        CraftedSignatures.underBadKey(proofFactory.app.signing(), key, message),
                         proper.issuerSignature()),
                 records);
     }
 
     private void addCharters() {
-        Mint grown = Mint.ofSeven();
+        ProofFactory grown = ProofFactory.ofSeven();
         grown.addGroup();
         Receipt added = grown.receipt(grown.certified(grown.batch(genesis, "From group 1")));
         Charter charter = Objects.requireNonNull(added.provenance().setting().charter());
@@ -179,12 +197,12 @@ final class ReceiptVectors extends Vector.Maker {
         invalid("charter-lacks-a-signature", with(added, unsigned, List.of()), "not every member");
         invalid(
                 "governance-by-group-1",
-                with(added, grown.prove(grown.placements(), 1, 0, 1, Mint.QUORUM)),
+                with(added, grown.prove(grown.placements(), 1, 0, 1, ProofFactory.QUORUM)),
                 "only group 0");
     }
 
     private void addRosterChanges() throws InvalidProofException {
-        Mint later = rotated(2);
+        ProofFactory later = rotated(2);
         later.changeSeat(3, "ferry-line");
         Receipt fresh = later.receipt(later.certified(later.batch(genesis, "In epoch 3")));
         List<EpochProof> chain = fresh.provenance().setting().changes();
@@ -196,35 +214,40 @@ final class ReceiptVectors extends Vector.Maker {
         Batch ofEpochThree = later.batch(genesis, "Signed by a thief");
         invalid(
                 "key-retired-before",
-                with(later, ofEpochThree, mint.votes(Phase.ATTEST, 1, ofEpochThree, Mint.QUORUM)),
+                with(later, ofEpochThree, proofFactory.votes(Phase.ATTEST, 1, ofEpochThree, ProofFactory.QUORUM)),
                 "retired before");
-        Batch backdated = Batch.after(genesis, 0, 0, Mint.TIME_MILLIS, 3, first.slices());
+        Batch backdated = Batch.after(genesis, 0, 0, ProofFactory.TIME_MILLIS, 3, first.slices());
         invalid(
                 "epoch-backdated",
-                with(later, backdated, mint.certified(backdated).certificate()),
+                with(later, backdated, proofFactory.certified(backdated).certificate()),
                 "governance height");
 
         Member holder = founding.members().get(1);
-        SeatChange change = mint.change(1, holder, true, PrivateKeys.generate(mint.random));
-        long expiry = Mint.TIME_MILLIS;
-        valid("change-at-its-expiry", with(mint.link(change, expiry, Mint.QUORUM)), "'conclusive':true");
-        invalid("change-expired", with(mint.link(change, expiry - 1, Mint.QUORUM)), "expired");
-        invalid("change-with-four-approvals", with(mint.link(change, expiry, 0, 1, 2, 3)), "approval");
-        invalid("change-approved-twice", with(mint.link(change, expiry, 0, 1, 2, 3, 3)), "approval");
-        var borrowed = new PrivateKeys(mint.keyOf(2), mint.app.agreement());
+        SeatChange change = proofFactory.change(1, holder, true, PrivateKeys.generate(proofFactory.random));
+        long expiry = ProofFactory.TIME_MILLIS;
+        valid(
+                "change-at-its-expiry",
+                with(proofFactory.link(change, expiry, ProofFactory.QUORUM)),
+                "'conclusive':true");
+        invalid("change-expired", with(proofFactory.link(change, expiry - 1, ProofFactory.QUORUM)), "expired");
+        invalid("change-with-four-approvals", with(proofFactory.link(change, expiry, 0, 1, 2, 3)), "approval");
+        invalid("change-approved-twice", with(proofFactory.link(change, expiry, 0, 1, 2, 3, 3)), "approval");
+        var borrowed = new PrivateKeys(proofFactory.keyOf(2), proofFactory.app.agreement());
         invalid(
                 "change-reuses-a-key",
-                with(mint.link(mint.change(1, holder, true, borrowed), expiry, Mint.QUORUM)),
+                with(proofFactory.link(proofFactory.change(1, holder, true, borrowed), expiry, ProofFactory.QUORUM)),
                 "not new");
-        var namesake = new Member("customs", SigningKey.generate(mint.random).verifyingKey());
+        var namesake =
+                new Member("customs", SigningKey.generate(proofFactory.random).verifyingKey());
         invalid(
                 "change-reuses-a-name",
-                with(mint.link(mint.change(1, namesake, false, mint.app), expiry, Mint.QUORUM)),
+                with(proofFactory.link(
+                        proofFactory.change(1, namesake, false, proofFactory.app), expiry, ProofFactory.QUORUM)),
                 "named");
     }
 
     private void addAnchors() throws InvalidProofException {
-        Mint later = rotated(4);
+        ProofFactory later = rotated(4);
         List<Batch> log = List.of(first, second, third);
         valid("keys-retired", receipt.encode(), later.roster, "'conclusive':false");
         valid(
@@ -234,12 +257,12 @@ final class ReceiptVectors extends Vector.Maker {
                 "'conclusive':true");
         valid(
                 "anchor-retired-too",
-                receipt.anchoredBy(mint.anchor(log, 1, 1), later.placement(), later.roster)
+                receipt.anchoredBy(proofFactory.anchor(log, 1, 1), later.placement(), later.roster)
                         .encode(),
                 "'conclusive':false");
         valid(
                 "placement-keys-retired",
-                receipt.anchoredBy(later.anchor(log, 1, 1), mint.placement(), later.roster)
+                receipt.anchoredBy(later.anchor(log, 1, 1), proofFactory.placement(), later.roster)
                         .encode(),
                 "'conclusive':false");
         invalid(
@@ -255,39 +278,42 @@ final class ReceiptVectors extends Vector.Maker {
     }
 
     private void addPlacements() {
-        List<Placement> all = mint.placements();
-        Batch trial = mint.batch(
-                mint.genesis(Mint.SANDBOX_PARTITION), mint.slice(Mint.SANDBOX_PARTITION, 0, List.of(new byte[1])));
-        Receipt ofSandbox = mint.receipt(mint.certified(trial));
-        valid("of-the-sandbox", with(ofSandbox, mint.prove(all, 0)), "'topic':'customs.sandbox','partition':0");
+        List<Placement> all = proofFactory.placements();
+        Batch trial = proofFactory.batch(
+                proofFactory.genesis(ProofFactory.SANDBOX_PARTITION),
+                proofFactory.slice(ProofFactory.SANDBOX_PARTITION, 0, List.of(new byte[1])));
+        Receipt ofSandbox = proofFactory.receipt(proofFactory.certified(trial));
+        valid("of-the-sandbox", with(ofSandbox, proofFactory.prove(all, 0)), "'topic':'customs.sandbox','partition':0");
         invalid("sandbox-passed-off", ofSandbox.encode(), "not in the topic");
         invalid(
                 "partition-after-the-topic",
-                with(receipt, mint.prove(List.of(new Placement("short", 0, 1, 2, List.of(0))), 0)),
+                with(receipt, proofFactory.prove(List.of(new Placement("short", 0, 1, 2, List.of(0))), 0)),
                 "not in the topic");
         valid(
                 "partition-added-later",
-                with(receipt, mint.prove(List.of(new Placement(Mint.TOPIC, 8, 2, 4, List.of(5, 0, 6))), 0)),
+                with(
+                        receipt,
+                        proofFactory.prove(List.of(new Placement(ProofFactory.TOPIC, 8, 2, 4, List.of(5, 0, 6))), 0)),
                 "'partition':9,'group':0");
         byte[] good = receipt.encode();
-        invalid("altered-topic", replace(good, Mint.TOPIC, "customs.refusals"), "not in the checkpoint");
-        PlacementProof proof = mint.placement();
+        invalid("altered-topic", replace(good, ProofFactory.TOPIC, "customs.refusals"), "not in the checkpoint");
+        PlacementProof proof = proofFactory.placement();
         var resized = new InclusionProof(1, 4, proof.path().siblings());
         invalid(
                 "resized-placements",
                 with(receipt, new PlacementProof(proof.placement(), resized, proof.checkpoint())),
                 "not in the checkpoint");
-        PlacementProof invented = mint.prove(List.of(new Placement("invented", 0, 1, 9, List.of(0))), 0);
+        PlacementProof invented = proofFactory.prove(List.of(new Placement("invented", 0, 1, 9, List.of(0))), 0);
         var borrowed = new CertifiedCheckpoint(
                 invented.checkpoint().checkpoint(), proof.checkpoint().batch());
         invalid(
                 "placement-under-another-header",
                 with(receipt, new PlacementProof(invented.placement(), invented.path(), borrowed)),
                 "not in the batch");
-        invalid("placement-with-four-votes", with(receipt, mint.prove(all, 1, 0, 0, 0, 1, 2, 3)), "too few");
+        invalid("placement-with-four-votes", with(receipt, proofFactory.prove(all, 1, 0, 0, 0, 1, 2, 3)), "too few");
         invalid(
                 "placement-from-a-topics-log",
-                with(receipt, mint.prove(all, 1, Mint.PARTITION, 0, Mint.QUORUM)),
+                with(receipt, proofFactory.prove(all, 1, ProofFactory.PARTITION, 0, ProofFactory.QUORUM)),
                 "not of the governance log");
         byte[] placed = proof.placement().encode();
         byte[] ofNoGroup = Arrays.copyOf(placed, placed.length - 2);
@@ -300,9 +326,9 @@ final class ReceiptVectors extends Vector.Maker {
 
     /** The topic is in group 0, and five node keys of group 1 are in bad hands. */
     private void addGroups() {
-        var delta = new Mint("delta", 7, 2);
+        var delta = new ProofFactory("delta", 7, 2);
         PlacementProof inGroupZero = delta.placement();
-        ChainHead start = delta.genesis(Mint.PARTITION);
+        ChainHead start = delta.genesis(ProofFactory.PARTITION);
         Batch ofGroupZero = delta.batch(start, "Release MSKU-6666");
         delta.group = 1;
         Receipt ofGroupOne = delta.receipt(delta.certified(delta.batch(start, "Release MSKU-6666")));
@@ -313,43 +339,46 @@ final class ReceiptVectors extends Vector.Maker {
     }
 
     private void addCredentials() throws InvalidProofException {
-        Credential own = mint.credential();
+        Credential own = proofFactory.credential();
         Digest exchange = founding.exchange();
         String notIssued = "credential is not from";
         invalid(
                 "app-issued-by-nobody",
-                under(mint, Credential.issue(exchange, mint.app.signing(), own.app())),
+                under(proofFactory, Credential.issue(exchange, proofFactory.app.signing(), own.app())),
                 notIssued);
         invalid(
                 "app-issued-by-a-rival",
-                under(mint, Credential.issue(exchange, mint.authorities.get(1), own.app())),
+                under(proofFactory, Credential.issue(exchange, proofFactory.authorities.get(1), own.app())),
                 notIssued);
         var renamed = new AppId(0, "treasury", own.app().keys());
-        invalid("credential-of-another-app", under(mint, new Credential(renamed, own.issuerSignature())), notIssued);
+        invalid(
+                "credential-of-another-app",
+                under(proofFactory, new Credential(renamed, own.issuerSignature())),
+                notIssued);
         var seatless = new AppId(7, "release-desk", own.app().keys());
         invalid(
                 "app-of-no-seat",
-                under(mint, Credential.issue(exchange, mint.authorities.get(0), seatless)),
+                under(proofFactory, Credential.issue(exchange, proofFactory.authorities.get(0), seatless)),
                 notIssued);
 
-        Mint succeeded = Mint.ofSeven();
+        ProofFactory succeeded = ProofFactory.ofSeven();
         succeeded.changeSeat(0, "newcomer");
         valid("of-a-former-member", receipt.encode(), succeeded.roster, "'publisher':{'member':'customs'");
         valid("of-its-successor", under(succeeded, succeeded.credential()), "'publisher':{'member':'newcomer'");
         invalid("former-members-app-afterwards", under(succeeded, own), notIssued);
-        invalid("successors-app-beforehand", under(mint, succeeded.credential()), succeeded.roster, notIssued);
+        invalid("successors-app-beforehand", under(proofFactory, succeeded.credential()), succeeded.roster, notIssued);
 
         valid("credential-kept", under(withNewAuthorityKey(true), own), "'publisher':{'member':'customs'");
         invalid("credential-voided", under(withNewAuthorityKey(false), own), notIssued);
     }
 
-    private static Mint withNewAuthorityKey(boolean keepsCredentials) throws InvalidProofException {
-        Mint renewed = Mint.ofSeven();
+    private static ProofFactory withNewAuthorityKey(boolean keepsCredentials) throws InvalidProofException {
+        ProofFactory renewed = ProofFactory.ofSeven();
         renewed.changeSeat(0, "customs", SigningKey.generate(renewed.random), keepsCredentials);
         return renewed;
     }
 
-    private byte[] under(Mint exchange, Credential credential) {
+    private byte[] under(ProofFactory exchange, Credential credential) {
         return exchange.receipt(
                         exchange.certified(exchange.batch(genesis, exchange.slice(credential, "Release MSKU-6666"))))
                 .encode();
@@ -360,10 +389,10 @@ final class ReceiptVectors extends Vector.Maker {
     }
 
     private byte[] with(QuorumProof certificate) {
-        return with(mint, first, certificate);
+        return with(proofFactory, first, certificate);
     }
 
-    private static byte[] with(Mint exchange, Batch batch, QuorumProof certificate) {
+    private static byte[] with(ProofFactory exchange, Batch batch, QuorumProof certificate) {
         return exchange.receipt(new CertifiedRange(List.of(batch), certificate)).encode();
     }
 
@@ -371,7 +400,7 @@ final class ReceiptVectors extends Vector.Maker {
         return with(
                 receipt,
                 new Provenance(
-                        new Setting(changes, charter), receipt.provenance().proof()));
+                        new RosterProof(changes, charter), receipt.provenance().proof()));
     }
 
     private static byte[] with(Receipt receipt, PlacementProof placement) {

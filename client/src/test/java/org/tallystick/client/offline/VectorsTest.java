@@ -30,22 +30,29 @@ class VectorsTest {
     private static final byte[] MESSAGE = "tallystick".getBytes(StandardCharsets.US_ASCII);
 
     /** By the name of its file. */
-    static Map<String, Vector> all() throws InvalidProofException {
-        var all = new LinkedHashMap<String, Vector>();
-        new ReceiptVectors().make().forEach(vector -> all.put("receipts/" + vector.name() + ".receipt", vector));
-        new ExportVectors().make().forEach(vector -> all.put("exports/" + vector.name() + ".export", vector));
-        new EvidenceVectors().make().forEach(vector -> all.put("evidence/" + vector.name() + ".evidence", vector));
+    static Map<String, ProofVector> all() throws InvalidProofException {
+        var all = new LinkedHashMap<String, ProofVector>();
+        new ReceiptVectors()
+                .make()
+                .forEach(proofVector -> all.put("receipts/" + proofVector.name() + ".receipt", proofVector));
+        new ExportVectors()
+                .make()
+                .forEach(proofVector -> all.put("exports/" + proofVector.name() + ".export", proofVector));
+        new EvidenceVectors()
+                .make()
+                .forEach(proofVector -> all.put("evidence/" + proofVector.name() + ".evidence", proofVector));
         return all;
     }
 
     @Test
     void eachVectorGetsTheVerdictThatItWasMadeFor() throws Exception {
         var softly = new SoftAssertions();
-        all().forEach((file, vector) -> softly.assertThat(
-                        ProofFiles.check(vector.bytes(), vector.roster()).toJson())
+        all().forEach((file, proofVector) -> softly.assertThat(
+                        ProofFiles.check(proofVector.bytes(), proofVector.roster())
+                                .toJson())
                 .as(file)
-                .startsWith("{\"valid\":" + vector.isValid())
-                .contains(vector.expected()));
+                .startsWith("{\"valid\":" + proofVector.isValid())
+                .contains(proofVector.expected()));
         softly.assertAll();
     }
 
@@ -53,19 +60,19 @@ class VectorsTest {
     void theCommittedVectorsAreThese(@TempDir Path temporary) throws Exception {
         Path folder = System.getProperty("vectors.write") == null ? temporary : COMMITTED;
         var index = new ArrayList<String>();
-        for (Map.Entry<String, Vector> entry : all().entrySet()) {
-            Vector vector = entry.getValue();
+        for (Map.Entry<String, ProofVector> entry : all().entrySet()) {
+            ProofVector proofVector = entry.getValue();
             Path file = folder.resolve(entry.getKey());
-            String roster =
-                    "roster-" + vector.roster().name() + "-" + vector.roster().epoch() + ".json";
+            String roster = "roster-" + proofVector.roster().name() + "-"
+                    + proofVector.roster().epoch() + ".json";
             Files.createDirectories(file.getParent());
-            Files.write(file, vector.bytes());
+            Files.write(file, proofVector.bytes());
             if (!Files.exists(folder.resolve(roster)) || folder.equals(COMMITTED)) {
-                RosterFile.write(folder.resolve(roster), vector.roster());
+                RosterFile.write(folder.resolve(roster), proofVector.roster());
             }
-            Verdict verdict = ProofFiles.check(vector.bytes(), RosterFile.read(folder.resolve(roster)));
+            FileVerdict fileVerdict = ProofFiles.check(proofVector.bytes(), RosterFile.read(folder.resolve(roster)));
             index.add("{\"name\":\"%s\",\"file\":\"%s\",\"roster\":\"%s\",\"verdict\":%s}"
-                    .formatted(entry.getKey().replaceAll("\\..*", ""), entry.getKey(), roster, verdict.toJson()));
+                    .formatted(entry.getKey().replaceAll("\\..*", ""), entry.getKey(), roster, fileVerdict.toJson()));
         }
         Files.writeString(folder.resolve("vectors.json"), asJsonArray(index));
         Files.writeString(folder.resolve("ed25519.json"), asJsonArray(signatures()));

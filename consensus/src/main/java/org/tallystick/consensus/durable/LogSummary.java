@@ -28,7 +28,7 @@ public final class LogSummary implements Encodable {
 
     private final Accumulator history;
 
-    private final Marks marks;
+    private final TrimPoints trimPoints;
     private final RetainedBytes retained;
 
     /** The first mark's time, if there is one. It is needed after every batch. */
@@ -36,9 +36,9 @@ public final class LogSummary implements Encodable {
 
     private long totalBytes;
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
-    private long unsealedBytes;
+    private long uncoveredBytes;
 
-    private long unsealedSinceMillis;
+    private long uncoveredSinceMillis;
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
@@ -47,7 +47,7 @@ public final class LogSummary implements Encodable {
 
     private LogSummary(
             Accumulator history,
-            Marks marks,
+            TrimPoints trimPoints,
             RetainedBytes retained,
             long totalBytes,
             long unsealedBytes,
@@ -58,19 +58,19 @@ public final class LogSummary implements Encodable {
         this.lastRemoval = lastRemoval;
         this.checkpointedUnder = checkpointedUnder;
         this.history = history;
-        this.marks = marks;
+        this.trimPoints = trimPoints;
         this.retained = retained;
         onMarksChanged();
         this.totalBytes = totalBytes;
-        this.unsealedBytes = unsealedBytes;
-        this.unsealedSinceMillis = unsealedSinceMillis;
+        this.uncoveredBytes = unsealedBytes;
+        this.uncoveredSinceMillis = unsealedSinceMillis;
         this.lastCheckpointMillis = lastCheckpointMillis;
     }
 
     public static LogSummary empty(ChainHead genesis) {
         return new LogSummary(
                 new Accumulator(),
-                new Marks(Snapshot.empty(genesis)),
+                new TrimPoints(Snapshot.empty(genesis)),
                 new RetainedBytes(),
                 0,
                 0,
@@ -84,7 +84,7 @@ public final class LogSummary implements Encodable {
     public static LogSummary at(LogStart logStart) {
         return new LogSummary(
                 logStart.history().copy(),
-                new Marks(logStart.snapshot()),
+                new TrimPoints(logStart.snapshot()),
                 new RetainedBytes(),
                 logStart.snapshot().totalBytes(),
                 0,
@@ -97,11 +97,11 @@ public final class LogSummary implements Encodable {
     public LogSummary copy() {
         return new LogSummary(
                 history.copy(),
-                marks.copy(),
+                trimPoints.copy(),
                 retained.copy(),
                 totalBytes,
-                unsealedBytes,
-                unsealedSinceMillis,
+                uncoveredBytes,
+                uncoveredSinceMillis,
                 lastCheckpointMillis,
                 checkpointedUnder,
                 lastRemoval);
@@ -109,7 +109,7 @@ public final class LogSummary implements Encodable {
 
     /** The trim point. */
     public Snapshot start() {
-        return marks.start();
+        return trimPoints.start();
     }
 
     /** The governance height of the last checkpoint, or 0. */
@@ -152,47 +152,49 @@ public final class LogSummary implements Encodable {
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null) {
-            unsealedSinceMillis = unsealedBytes == 0 ? time : unsealedSinceMillis;
-            unsealedBytes += batch.sizeBytes();
+            uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
+            uncoveredBytes += batch.sizeBytes();
             retained.add(batch);
             return;
         }
-        if (unsealedBytes > 0) {
+        if (uncoveredBytes > 0) {
             if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), checkpoint.retention())) {
-                marks.removeLast();
+                trimPoints.removeLast();
             }
-            retained.onMark(marks.lastHeight(), checkpoint.here().height());
-            marks.add(time, checkpoint.here());
+            retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
+            trimPoints.add(time, checkpoint.here());
         }
-        marks.trimTo(checkpoint.start());
+        trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
         onMarksChanged();
-        unsealedBytes = 0;
-        unsealedSinceMillis = 0;
+        uncoveredBytes = 0;
+        uncoveredSinceMillis = 0;
         lastCheckpointMillis = time;
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
     }
 
     private void onMarksChanged() {
-        oldestMarkMillis = marks.count() == 0 ? NO_MARK : marks.timeMillis(0);
+        oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
     }
 
     private boolean isInPartOfLastMark(long timeMillis, long bytesSoFar, Retention retention) {
         long millis = retention.millis() / MARKS_PER_RETENTION;
         long bytes = retention.bytes() / MARKS_PER_RETENTION;
-        int last = marks.count() - 1;
+        int last = trimPoints.count() - 1;
         return last >= 0
-                && marks.timeMillis(last) / millis == timeMillis / millis
-                && marks.totalBytes(last) / bytes == bytesSoFar / bytes;
+                && trimPoints.timeMillis(last) / millis == timeMillis / millis
+                && trimPoints.totalBytes(last) / bytes == bytesSoFar / bytes;
     }
 
     /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to seal or to trim. */
     public long checkpointDueAtMillis(Retention retention) {
         long dueAt = Long.MAX_VALUE;
-        if (unsealedBytes > 0) {
-            dueAt = unsealedSinceMillis
-                    + (unsealedBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis());
+        if (uncoveredBytes > 0) {
+            dueAt = uncoveredSinceMillis
+                    + (uncoveredBytes >= retention.checkpointIntervalBytes()
+                            ? 0
+                            : retention.checkpointIntervalMillis());
         }
         if (oldestMarkMillis != NO_MARK) {
             dueAt = Math.min(
@@ -209,12 +211,12 @@ public final class LogSummary implements Encodable {
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
         int expired = 0;
-        while (expired < marks.count()
-                && (timeMillis >= expiresAt(marks.timeMillis(expired), retention)
-                        || totalBytes - marks.totalBytes(expired) >= retention.bytes())) {
+        while (expired < trimPoints.count()
+                && (timeMillis >= expiresAt(trimPoints.timeMillis(expired), retention)
+                        || totalBytes - trimPoints.totalBytes(expired) >= retention.bytes())) {
             expired++;
         }
-        Snapshot trimTo = expired == 0 ? marks.start() : marks.snapshot(expired - 1);
+        Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();
         return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
@@ -228,7 +230,7 @@ public final class LogSummary implements Encodable {
     public static LogSummary read(ByteReader in) {
         return new LogSummary(
                 Accumulator.read(in),
-                Marks.read(in),
+                TrimPoints.read(in),
                 RetainedBytes.read(in),
                 in.u64(),
                 in.u64(),
@@ -241,11 +243,11 @@ public final class LogSummary implements Encodable {
     @Override
     public void write(ByteWriter out) {
         out.put(history)
-                .put(marks)
+                .put(trimPoints)
                 .put(retained)
                 .i64(totalBytes)
-                .i64(unsealedBytes)
-                .i64(unsealedSinceMillis)
+                .i64(uncoveredBytes)
+                .i64(uncoveredSinceMillis)
                 .i64(lastCheckpointMillis)
                 .i64(checkpointedUnder)
                 .put(lastRemoval);

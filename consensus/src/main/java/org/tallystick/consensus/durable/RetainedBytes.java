@@ -11,7 +11,7 @@ import org.tallystick.ledger.log.Slice;
 
 /**
  * How much of what a partition still holds was published by each member's apps. A partition is trimmed only to one of its
- * {@link Marks}, so one sum for each member between two marks is exact.
+ * {@link TrimPoints}, so one sum for each member between two marks is exact.
  */
 public final class RetainedBytes implements Encodable {
     /** Each slice also stands for its part of a batch's header. */

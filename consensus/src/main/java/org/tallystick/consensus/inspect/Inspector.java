@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.message.Charge;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.Exhibit;
+import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
@@ -30,11 +30,11 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.Waiting;
+import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
-import org.tallystick.ledger.evidence.Case;
 import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -47,9 +47,9 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.KeyPeriod;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Succession;
-import org.tallystick.ledger.roster.Tenure;
 
 /**
  * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this
@@ -62,7 +62,7 @@ public final class Inspector {
     private final ProofCache proofs;
     private volatile Verifier latest;
     private final KnownApps apps;
-    private final Publishers publishers;
+    private final SliceAuthenticator sliceAuthenticator;
     private final LongAdder envelopeChecks = new LongAdder();
 
     /** @param clockMicros monotonic */
@@ -77,7 +77,7 @@ public final class Inspector {
         this.proofs = new ProofCache(signatures);
         this.latest = verifierFor(rosters.get());
         this.apps = new KnownApps(rosters, secret);
-        this.publishers = new Publishers(seat, rosters, apps, clockMicros);
+        this.sliceAuthenticator = new SliceAuthenticator(seat, rosters, apps, clockMicros);
     }
 
     /** For a roster that never changes. */
@@ -106,29 +106,29 @@ public final class Inspector {
     }
 
     /** Checks a local client's slice. */
-    public Verdict inspect(Submission submission, boolean topicChecksSignatures) {
-        return publishers.fromClient(submission, topicChecksSignatures);
+    public SliceVerdict inspect(Submission submission, boolean topicChecksSignatures) {
+        return sliceAuthenticator.fromClient(submission, topicChecksSignatures);
     }
 
     /** Checks evidence, whoever has brought it. */
-    public Case inspect(Evidence evidence) throws InvalidProofException {
+    public ProvenOffence inspect(Evidence evidence) throws InvalidProofException {
         check(evidence.group() == seat.groupId(), "the evidence is about another group");
         return evidence.verify(verifier());
     }
 
     /** Checks a message from {@code sender}, whom the link has authenticated. */
-    public Inspected inspect(int sender, PeerMessage message) throws InvalidProofException {
-        return inspect(verifier(), sender, message, publishers.tagsSuffice(message));
+    public InspectedMessage inspect(int sender, PeerMessage message) throws InvalidProofException {
+        return inspect(verifier(), sender, message, sliceAuthenticator.tagsSuffice(message));
     }
 
     /** The same, but null if that would take public-key work on publishers, of which one message can hold thousands. */
-    public @Nullable Inspected inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
+    public @Nullable InspectedMessage inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
         Verifier verifier = verifier();
-        return publishers.tagsSuffice(message) ? inspect(verifier, sender, message, true) : null;
+        return sliceAuthenticator.tagsSuffice(message) ? inspect(verifier, sender, message, true) : null;
     }
 
     /** Checks what a node of the parent group has sent. Only the governance log is taken from there. */
-    public Inspected inspectFromParent(int member, PeerMessage message) throws InvalidProofException {
+    public InspectedMessage inspectFromParent(int member, PeerMessage message) throws InvalidProofException {
         if (!(message instanceof HistoryReply reply)
                 || reply.ranges().size() > 1
                 || !reply.starts().isEmpty()) {
@@ -139,19 +139,19 @@ public final class Inspector {
             check(range.partition() == Catalog.GOVERNANCE_PARTITION, "the batches are of another partition");
             verifier.verify(range);
         }
-        return new Inspected(member, reply, verifier.roster());
+        return new InspectedMessage(member, reply, verifier.roster());
     }
 
-    private Inspected inspect(Verifier verifier, int sender, PeerMessage message, boolean tagsSuffice)
+    private InspectedMessage inspect(Verifier verifier, int sender, PeerMessage message, boolean tagsSuffice)
             throws InvalidProofException {
         check(sender != seat.member(), "a message claims to come from this node");
-        var result = new Inspected(sender, message, verifier.roster());
+        var result = new InspectedMessage(sender, message, verifier.roster());
         switch (message) {
             case Proposal proposal -> result.admitted = admittedEntries(proposal, tagsSuffice, result);
             case Envelope envelope -> verifyEnvelope(verifier, sender, envelope);
-            case Relay relay -> publishers.inspect(relay, tagsSuffice, result);
-            case Doubt doubt -> result.isProofOfMalice = publishers.provesMalice(doubt);
-            case Waiting(WaitReport report) -> {
+            case Relay relay -> sliceAuthenticator.inspect(relay, tagsSuffice, result);
+            case BadSignature badSignature -> result.isProofOfMalice = sliceAuthenticator.provesMalice(badSignature);
+            case WaitNotice(WaitReport report) -> {
                 check(report.signer() == sender, "a report of a wait is another member's");
                 verifier.verify(seat.groupId(), report);
             }
@@ -171,8 +171,8 @@ public final class Inspector {
                     verifier.verify(start);
                 }
             }
-            case Charge(Evidence evidence) -> result.proven = inspect(evidence);
-            case Exhibit(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
+            case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
+            case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
             case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
         }
         return result;
@@ -184,7 +184,7 @@ public final class Inspector {
 
     /** How many slices it has had to judge by their signature. */
     public long publisherChecks() {
-        return publishers.signatureChecks();
+        return sliceAuthenticator.signatureChecks();
     }
 
     public long credentialChecks() {
@@ -193,10 +193,12 @@ public final class Inspector {
 
     /** For how many members it takes no app's tag in place of the signature. */
     public long suspectedMembers() {
-        return IntStream.range(0, seat.size()).filter(publishers::suspects).count();
+        return IntStream.range(0, seat.size())
+                .filter(sliceAuthenticator::suspects)
+                .count();
     }
 
-    private BitSet admittedEntries(Proposal proposal, boolean tagsSuffice, Inspected result)
+    private BitSet admittedEntries(Proposal proposal, boolean tagsSuffice, InspectedMessage result)
             throws InvalidProofException {
         var admitted = new BitSet();
         var partitions = new IntHashSet(2 * proposal.entries().size());
@@ -205,7 +207,7 @@ public final class Inspector {
             BatchHeader header = entry.batch().header();
             check(partitions.add(header.partition()), "a proposal names a partition twice");
             check(
-                    Succession.leader(header.partition(), entry.view(), seat.size()) == result.sender(),
+                    LeaderSchedule.leader(header.partition(), entry.view(), seat.size()) == result.sender(),
                     "a proposal is not its leader's");
             check(
                     header.group() == seat.groupId()
@@ -213,7 +215,7 @@ public final class Inspector {
                     "a batch is for another group or epoch");
             if (!entry.admissions().isEmpty()) {
                 check(entry.admissions().size() == entry.batch().slices().size(), "a batch lacks admissions");
-                admitted.set(i, tagsSuffice || publishers.admits(entry, result));
+                admitted.set(i, tagsSuffice || sliceAuthenticator.admits(entry, result));
             }
             // No credential has been checked for the rest, and the replica keeps its accounts by member.
             check(admitted.get(i) || namesOnlyMembers(entry.batch()), "a slice is of no member");
@@ -229,7 +231,7 @@ public final class Inspector {
     private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {
         check(envelope.signer() == sender, "an envelope is another member's");
         envelopeChecks.increment();
-        Tenure key = verifier.verifyEnvelope(
+        KeyPeriod key = verifier.verifyEnvelope(
                 seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
         if (!key.isCurrent()) {
             throw InvalidProofException.outdated("an envelope is signed with a retired key");
@@ -245,7 +247,7 @@ public final class Inspector {
         Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();
         if (lastSeen != null) {
             check(lastSeen.signer() == seat.member(), "a survey shows another member's counter");
-            Tenure key = verifier.verifyEndorsement(seat.groupId(), lastSeen.statement(), lastSeen.endorsement());
+            KeyPeriod key = verifier.verifyEndorsement(seat.groupId(), lastSeen.statement(), lastSeen.endorsement());
             check(lastSeen.statement().suits(key), "a counter is out of its key's range");
         }
     }
@@ -257,24 +259,24 @@ public final class Inspector {
     private int verifyNewView(Verifier verifier, int sender, NewView start) throws InvalidProofException {
         Leaf base = start.base();
         check(
-                Succession.leader(start.partition(), start.view(), seat.size()) == sender,
+                LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == sender,
                 "a new view is not its leader's");
         check(base.view() < start.view(), "a view starts from a lock that is not earlier");
         check(start.reports().size() >= seat.quorum(), "a new view has too few reports");
         var signers = new BitSet();
         int vouching = 0;
         int keysThrough = verifier.roster().epoch();
-        for (Signed<Statement.Report> signed : start.reports()) {
-            Statement.Report report = signed.statement();
+        for (Signed<Statement.ViewChange> signed : start.reports()) {
+            Statement.ViewChange viewChange = signed.statement();
             check(!signers.get(signed.signer()), "a member is counted twice");
             signers.set(signed.signer());
             check(
-                    report.view() == start.view() && report.partition() == start.partition(),
+                    viewChange.view() == start.view() && viewChange.partition() == start.partition(),
                     "a report is for another view");
-            check(!report.lock().outranks(base), "a new view ignores a lock");
-            Tenure key = verifier.verifyEndorsement(seat.groupId(), report, signed.endorsement());
+            check(!viewChange.lock().outranks(base), "a new view ignores a lock");
+            KeyPeriod key = verifier.verifyEndorsement(seat.groupId(), viewChange, signed.endorsement());
             keysThrough = Math.min(keysThrough, key.through());
-            vouching += report.lock().equals(base) ? 1 : 0;
+            vouching += viewChange.lock().equals(base) ? 1 : 0;
         }
         if (vouching <= seat.maxFaulty()) {
             QuorumProof proof = start.proof();

@@ -10,7 +10,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Credential;
@@ -46,8 +46,8 @@ final class KnownApps {
             this.tagKey = tagKey;
         }
 
-        boolean hasTagged(Digest slice, Admission admission, int member) {
-            return tagKey != null && admission.hasValidTag(member, tagKey, slice);
+        boolean hasTagged(Digest slice, Authenticator authenticator, int member) {
+            return tagKey != null && authenticator.hasValidTag(member, tagKey, slice);
         }
     }
 

@@ -8,7 +8,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
-import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.roster.Roster;
 
 /** All that a node has to say after one sync, for every leader and phase, under one signature. */
@@ -32,7 +32,7 @@ public final class Envelope implements PeerMessage {
     /** Within the node only the notary may call this, because only it knows that the disk backs the statements. */
     public static Envelope sign(Roster roster, int group, int signer, SigningKey key, List<Statement> statements) {
         MerkleTree tree = treeOf(statements);
-        Signature signature = key.sign(Endorsement.message(roster, group, signer, tree.size(), tree.root()));
+        Signature signature = key.sign(StatementProof.message(roster, group, signer, tree.size(), tree.root()));
         return new Envelope(signer, List.copyOf(statements), tree, signature);
     }
 
@@ -58,8 +58,8 @@ public final class Envelope implements PeerMessage {
         return signature;
     }
 
-    public Endorsement endorsementOf(int index) {
-        return new Endorsement(signer, tree.path(index), signature);
+    public StatementProof endorsementOf(int index) {
+        return new StatementProof(signer, tree.path(index), signature);
     }
 
     @Override

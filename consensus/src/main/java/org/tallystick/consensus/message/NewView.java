@@ -17,7 +17,7 @@ import org.tallystick.ledger.roster.Group;
  *
  * @param proof that the base is a real lock; left out when more than f of the reports name it
  */
-public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.Report>> reports)
+public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> reports)
         implements Encodable {
     public NewView {
         requireU64(view);
@@ -33,7 +33,7 @@ public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Si
                 in.u64(),
                 Leaf.read(in),
                 in.optional(QuorumProof::read),
-                in.list(Group.MAX_SIZE, rest -> Signed.read(rest, Statement.Report.class)));
+                in.list(Group.MAX_SIZE, rest -> Signed.read(rest, Statement.ViewChange.class)));
     }
 
     @Override

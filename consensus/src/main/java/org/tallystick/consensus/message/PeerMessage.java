@@ -17,10 +17,10 @@ public sealed interface PeerMessage extends Encodable
                 Rejoin,
                 HistoryQuery,
                 HistoryReply,
-                Doubt,
-                Charge,
-                Exhibit,
-                Waiting {
+                BadSignature,
+                EvidenceNotice,
+                LeaderVote,
+                WaitNotice {
     Lane lane();
 
     /** True if it is of use only to a member that is keeping up. */
@@ -42,10 +42,10 @@ public sealed interface PeerMessage extends Encodable
             case Rejoin.TYPE -> Rejoin.readBody(in);
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);
-            case Doubt.TYPE -> Doubt.readBody(in);
-            case Charge.TYPE -> Charge.readBody(in);
-            case Exhibit.TYPE -> Exhibit.readBody(in);
-            case Waiting.TYPE -> Waiting.readBody(in);
+            case BadSignature.TYPE -> BadSignature.readBody(in);
+            case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
+            case LeaderVote.TYPE -> LeaderVote.readBody(in);
+            case WaitNotice.TYPE -> WaitNotice.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

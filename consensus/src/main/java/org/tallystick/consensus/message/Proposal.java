@@ -7,7 +7,7 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Bundle;
@@ -18,7 +18,7 @@ public final class Proposal implements PeerMessage {
     static final int TYPE = 1;
 
     /** One batch, with an admission for each of its slices, or with none if it is inherited from an earlier view. */
-    public record Entry(long view, Batch batch, List<Admission> admissions) implements Encodable {
+    public record Entry(long view, Batch batch, List<Authenticator> admissions) implements Encodable {
         public Entry {
             requireU64(view);
             requireAtMost(Limits.MAX_BATCH_SLICES, admissions);
@@ -26,8 +26,8 @@ public final class Proposal implements PeerMessage {
 
         /** False if every follower has to check the signatures. */
         public boolean hasTags() {
-            for (Admission admission : admissions) {
-                if (admission.tags().length > 0) {
+            for (Authenticator authenticator : admissions) {
+                if (authenticator.tags().length > 0) {
                     return true;
                 }
             }
@@ -35,7 +35,7 @@ public final class Proposal implements PeerMessage {
         }
 
         static Entry read(ByteReader in) {
-            return new Entry(in.u64(), Batch.read(in), in.list(Limits.MAX_BATCH_SLICES, Admission::read));
+            return new Entry(in.u64(), Batch.read(in), in.list(Limits.MAX_BATCH_SLICES, Authenticator::read));
         }
 
         @Override

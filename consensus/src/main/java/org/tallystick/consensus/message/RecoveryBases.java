@@ -16,7 +16,7 @@ import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * All that a replica needs of its group's last recovery: the number, and the lock that each partition started from.
@@ -61,7 +61,7 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
     public RecoveryBases {
         bases = List.copyOf(bases);
         earlier = List.copyOf(earlier);
-        require(number >= 0 && number <= Succession.MAX_RECOVERY, "a recovery's number is out of range");
+        require(number >= 0 && number <= LeaderSchedule.MAX_RECOVERY, "a recovery's number is out of range");
         require(
                 bases.size() <= MAX_BASES
                         && earlier.stream().mapToInt(RecoveryBases::weight).sum() <= MAX_BASES,
@@ -123,14 +123,14 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
      * lies, and so on back to the view. A recovery that is passed over does not count, since a later one has undone it here.
      */
     public List<Base> basesAfter(int partition, long view) {
-        long since = Succession.recoveryOf(view);
+        long since = LeaderSchedule.recoveryOf(view);
         if (number <= since) {
             return List.of();
         }
         var line = new ArrayList<>(List.of(of(partition)));
         for (RecoveryBases other : earlier) {
             if (other.number > since
-                    && other.number == Succession.recoveryOf(line.getLast().view())) {
+                    && other.number == LeaderSchedule.recoveryOf(line.getLast().view())) {
                 line.add(other.of(partition));
             }
         }
@@ -139,7 +139,7 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
 
     /** True if the view belongs to a later recovery than this. */
     public boolean endsBefore(long view) {
-        return Succession.recoveryOf(view) > number;
+        return LeaderSchedule.recoveryOf(view) > number;
     }
 
     public Digest digest() {
@@ -152,7 +152,7 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
                 in.u32(),
                 in.list(MAX_BASES, Base::read),
                 in.list(
-                        Succession.MAX_RECOVERY,
+                        LeaderSchedule.MAX_RECOVERY,
                         rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))));
     }
 

@@ -4,10 +4,10 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.proof.Endorsement;
+import org.tallystick.ledger.proof.StatementProof;
 
 /** A statement taken out of its envelope, in a form that can be shown to a third party. */
-public record Signed<S extends Statement>(S statement, Endorsement endorsement) implements Encodable {
+public record Signed<S extends Statement>(S statement, StatementProof endorsement) implements Encodable {
     public int signer() {
         return endorsement.signer();
     }
@@ -15,7 +15,7 @@ public record Signed<S extends Statement>(S statement, Endorsement endorsement) 
     public static <S extends Statement> Signed<S> read(ByteReader in, Class<S> kind) {
         Statement statement = Statement.read(in);
         MalformedException.require(kind.isInstance(statement), "the wrong kind of statement");
-        return new Signed<>(kind.cast(statement), Endorsement.read(in));
+        return new Signed<>(kind.cast(statement), StatementProof.read(in));
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.roster.Tenure;
+import org.tallystick.ledger.roster.KeyPeriod;
 
 /** Something a node says only once its disk backs it, inside a signed {@link Envelope}. */
 public sealed interface Statement extends Encodable {
@@ -43,8 +43,8 @@ public sealed interface Statement extends Encodable {
     }
 
     /** PBFT's VIEW-CHANGE: "I will never again vote below this view, and this is my lock." */
-    record Report(long view, Leaf lock, List<Echo> echoes) implements Statement {
-        public Report {
+    record ViewChange(long view, Leaf lock, List<Echo> echoes) implements Statement {
+        public ViewChange {
             requireU64(view);
             requireAtMost(Group.MAX_SIZE, echoes);
         }
@@ -86,7 +86,7 @@ public sealed interface Statement extends Encodable {
             return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
         }
 
-        public boolean suits(Tenure key) {
+        public boolean suits(KeyPeriod key) {
             return counter >> RANGE_BITS <= key.from();
         }
 
@@ -101,7 +101,7 @@ public sealed interface Statement extends Encodable {
         return switch (type) {
             case 0, 1, 2 -> new Vote(Phase.values()[type], BundleId.read(in), LeafSet.read(in));
             case 3 -> new AskView(in.u32(), in.u64(), in.bool());
-            case 4 -> new Report(in.u64(), Leaf.read(in), in.list(Group.MAX_SIZE, Echo::read));
+            case 4 -> new ViewChange(in.u64(), Leaf.read(in), in.list(Group.MAX_SIZE, Echo::read));
             case 5 -> new Progress(in.u64(), in.i64());
             default -> throw new MalformedException("unknown kind of statement");
         };

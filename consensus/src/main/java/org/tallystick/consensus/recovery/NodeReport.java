@@ -13,9 +13,9 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
@@ -115,7 +115,7 @@ public record NodeReport(int group, int member, int number, long counter, List<C
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
-        return new WithSignature(this, nodeKey.sign(Purpose.REPORT.message(exchange, digest())));
+        return new WithSignature(this, nodeKey.sign(SignaturePurpose.REPORT.message(exchange, digest())));
     }
 
     public Digest digest() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GroupTree;
@@ -26,8 +26,8 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Succession;
 
 /**
  * Works out a recovery from the reports. The same reports and batches give the same plan, so each authority makes its own and
@@ -105,7 +105,7 @@ public final class RecoveryPlanner {
         Digest digest = report.digest();
         VerifyingKey key = roster.group(group).node(member).keys().signing();
         check(
-                key.verifies(Purpose.REPORT.message(roster.exchange(), digest), signed.signature()),
+                key.verifies(SignaturePurpose.REPORT.message(roster.exchange(), digest), signed.signature()),
                 "it is not signed with the node key that this roster lists");
         var verified = new ArrayList<Holding>();
         for (NodeReport.Claim claim : report.claims()) {
@@ -203,8 +203,8 @@ public final class RecoveryPlanner {
                 }
             }
             check(
-                    Succession.recoveryOf(proven.view()) < number,
-                    "the group has voted since recovery " + Succession.recoveryOf(proven.view())
+                    LeaderSchedule.recoveryOf(proven.view()) < number,
+                    "the group has voted since recovery " + LeaderSchedule.recoveryOf(proven.view())
                             + ", so this one needs a higher number");
             if (base.height() > 0) {
                 bases.add(RecoveryBases.Base.of(base));
@@ -228,14 +228,14 @@ public final class RecoveryPlanner {
     private List<RecoveryBases> earlierThan(List<RecoveryBases.Base> bases) throws InvalidProofException {
         var earlier = new ArrayList<RecoveryBases>();
         var wanted = new TreeSet<Long>();
-        bases.forEach(base -> wanted.add(Succession.recoveryOf(base.view())));
+        bases.forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
         int room = RecoveryBases.MAX_BASES;
         for (Long next = wanted.lower((long) number); next != null && next > 0; next = wanted.lower(next)) {
             RecoveryBases found = agreedBasesOf(next);
             if (found != null && found.weight() <= room) {
                 room -= found.weight();
                 earlier.add(found);
-                found.bases().forEach(base -> wanted.add(Succession.recoveryOf(base.view())));
+                found.bases().forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
             }
         }
         return earlier;

@@ -30,7 +30,7 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The disk of a node that is not running, as a recovery reads and changes it. Make one for each step. */
 public final class StoppedReplica {
@@ -68,7 +68,7 @@ public final class StoppedReplica {
         RecoveryPlan.requireNumber(number);
         long used = Math.max(
                 status.isHalted() ? status.reportedFor() - 1 : status.enacted().number(),
-                Succession.recoveryOf(partitions.stream()
+                LeaderSchedule.recoveryOf(partitions.stream()
                         .mapToLong(RecoveredPartition::view)
                         .max()
                         .orElse(0)));

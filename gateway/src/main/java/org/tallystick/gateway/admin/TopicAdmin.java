@@ -28,10 +28,10 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.tallystick.client.model.Content;
-import org.tallystick.gateway.fetch.Receipts;
-import org.tallystick.gateway.wire.App;
-import org.tallystick.gateway.wire.Failures;
+import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
 
@@ -56,15 +56,18 @@ public final class TopicAdmin {
         return answer;
     }
 
-    public static CompletableFuture<CreateTopicsResponseData> create(App app, CreateTopicsRequest request) {
+    public static CompletableFuture<CreateTopicsResponseData> create(
+            GatewayApp gatewayApp, CreateTopicsRequest request) {
         return Futures.forEach(
                         request.data().topics(),
                         asked -> Futures.attempt(() -> create(
-                                        app, commandOf(asked), request.data().validateOnly()))
+                                        gatewayApp,
+                                        commandOf(asked),
+                                        request.data().validateOnly()))
                                 .exceptionally(error -> {
-                                    ApiException cause = Failures.asKafkas(error);
+                                    ApiException cause = KafkaErrors.asKafkas(error);
                                     return new CreatableTopicResult()
-                                            .setErrorCode(Failures.codeOf(cause))
+                                            .setErrorCode(KafkaErrors.codeOf(cause))
                                             .setErrorMessage(cause.getMessage());
                                 })
                                 .thenApply(result -> result.setName(asked.name())))
@@ -72,15 +75,17 @@ public final class TopicAdmin {
                         new CreateTopicsResponseData().setTopics(new CreatableTopicResultCollection(results)));
     }
 
-    private static CompletableFuture<CreatableTopicResult> create(App app, CreateTopic command, boolean isDryRun) {
+    private static CompletableFuture<CreatableTopicResult> create(
+            GatewayApp gatewayApp, CreateTopic command, boolean isDryRun) {
         var result = new CreatableTopicResult()
                 .setNumPartitions(command.partitionCount())
-                .setReplicationFactor((short) app.client().roster().members().size())
+                .setReplicationFactor(
+                        (short) gatewayApp.client().roster().members().size())
                 .setErrorMessage(null);
         CompletableFuture<Boolean> existed = isDryRun
-                ? app.client().topic(command.name()).handle((found, _) -> found != null)
-                : app.client().createTopic(command).thenApply(creation -> {
-                    result.setTopicId(Cluster.idOf(creation.topic(), false));
+                ? gatewayApp.client().topic(command.name()).handle((found, _) -> found != null)
+                : gatewayApp.client().createTopic(command).thenApply(creation -> {
+                    result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
                     return creation.alreadyExisted();
                 });
         return existed.thenApply(isTaken -> {
@@ -102,7 +107,7 @@ public final class TopicAdmin {
             throw new InvalidConfigurationException(
                     "Tallystick has no compaction, because nothing may be taken out of the middle of a certified log. Use cleanup.policy=delete.");
         }
-        if (Receipts.isReceiptsTopic(asked.name())) {
+        if (ReceiptTopics.isReceiptsTopic(asked.name())) {
             throw new InvalidTopicException("The gateway keeps names that begin so for receipts.");
         }
         var retention = new Retention(
@@ -127,22 +132,25 @@ public final class TopicAdmin {
         }
     }
 
-    public static CompletableFuture<DescribeConfigsResponseData> settings(App app, DescribeConfigsRequest request) {
+    public static CompletableFuture<DescribeConfigsResponseData> settings(
+            GatewayApp gatewayApp, DescribeConfigsRequest request) {
         return Futures.forEach(
                         request.data().resources(),
-                        asked -> settings(app, asked)
+                        asked -> settings(gatewayApp, asked)
                                 .exceptionally(
-                                        error -> new DescribeConfigsResult().setErrorCode(Failures.codeOf(error)))
+                                        error -> new DescribeConfigsResult().setErrorCode(KafkaErrors.codeOf(error)))
                                 .thenApply(result -> result.setResourceType(asked.resourceType())
                                         .setResourceName(asked.resourceName())))
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
 
-    private static CompletableFuture<DescribeConfigsResult> settings(App app, DescribeConfigsResource asked) {
+    private static CompletableFuture<DescribeConfigsResult> settings(
+            GatewayApp gatewayApp, DescribeConfigsResource asked) {
         if (asked.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return CompletableFuture.completedFuture(new DescribeConfigsResult());
         }
-        return app.topic(asked.resourceName())
+        return gatewayApp
+                .topic(asked.resourceName())
                 .thenApply(topic -> new DescribeConfigsResult()
                         .setConfigs(Stream.of(
                                         shown(TopicConfig.CLEANUP_POLICY_CONFIG, DELETE),

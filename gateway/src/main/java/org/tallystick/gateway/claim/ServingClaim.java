@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.Failure;
-import org.tallystick.gateway.wire.App;
-import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.ServedElsewhere;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
@@ -88,7 +88,7 @@ public final class ServingClaim {
     private final String socket;
     private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
     private final HandoverLog handover;
-    private final CompletableFuture<ServedElsewhere> lost = new CompletableFuture<>();
+    private final CompletableFuture<ServedElsewhereException> lost = new CompletableFuture<>();
     private volatile long validUntilNanos = System.nanoTime();
     private CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
 
@@ -101,9 +101,9 @@ public final class ServingClaim {
     private @Nullable Future<?> timer;
 
     /** It does nothing until {@link #confirmed} is first called. */
-    public ServingClaim(App app, ScheduledExecutorService thread, String socket) {
-        this.app = app.name();
-        this.register = app.client().register("gateway");
+    public ServingClaim(GatewayApp gatewayApp, ScheduledExecutorService thread, String socket) {
+        this.app = gatewayApp.name();
+        this.register = gatewayApp.client().register("gateway");
         this.thread = thread;
         this.socket = socket;
         this.handover = new HandoverLog(
@@ -123,7 +123,7 @@ public final class ServingClaim {
     }
 
     /** Completes if it is refused or replaced. That is final. */
-    public CompletableFuture<ServedElsewhere> lost() {
+    public CompletableFuture<ServedElsewhereException> lost() {
         return lost;
     }
 
@@ -173,7 +173,7 @@ public final class ServingClaim {
         }
         register.close();
         mustReread = true;
-        if (Failures.causeOf(error) instanceof ServedElsewhere end) {
+        if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end) {
             validUntilNanos = System.nanoTime();
             lost.complete(end);
             handover.fail(end);
@@ -206,7 +206,7 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> ifOvertaken(Throwable error, Supplier<CompletableFuture<Void>> step) {
-        if (!Failures.is(Failure.SEQUENCE_CONFLICT, error) && !Failures.is(Failure.FENCED, error)) {
+        if (!KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error) && !KafkaErrors.is(Failure.FENCED, error)) {
             return CompletableFuture.failedFuture(error);
         }
         register.close();
@@ -286,14 +286,14 @@ public final class ServingClaim {
                         thread);
     }
 
-    private ServedElsewhere refusedBy(Holder holder) {
-        return new ServedElsewhere("Another gateway already serves " + app + ", at " + holder.socket
+    private ServedElsewhereException refusedBy(Holder holder) {
+        return new ServedElsewhereException("Another gateway already serves " + app + ", at " + holder.socket
                 + ". Two would each run its groups, and every message would be processed twice. Use that gateway,"
                 + " stop it first, or give this one another app's credential.");
     }
 
-    private ServedElsewhere replacedBy(Holder holder) {
-        return new ServedElsewhere("The gateway at " + holder.socket + " has taken over " + app
+    private ServedElsewhereException replacedBy(Holder holder) {
+        return new ServedElsewhereException("The gateway at " + holder.socket + " has taken over " + app
                 + ", because this one did not answer in time. Nothing is lost. Point the clients at that gateway.");
     }
 }

@@ -43,7 +43,7 @@ final class ConsumerGroup {
         }
     }
 
-    private final LinkedHashMap<String, Consumer> consumers = new LinkedHashMap<>();
+    private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
     private State state = State.EMPTY;
     private int generation;
     private String protocol = "";
@@ -58,30 +58,30 @@ final class ConsumerGroup {
         return consumers.isEmpty() ? "consumer" : leader().terms.protocolType();
     }
 
-    private Consumer leader() {
+    private GroupConsumer leader() {
         return consumers.firstEntry().getValue();
     }
 
     CompletableFuture<JoinGroupResponseData> join(
-            JoinGroupRequestData request, Coordinator.Caller caller, long nowMillis) {
+            JoinGroupRequestData request, GroupCoordinator.Caller caller, long nowMillis) {
         Errors objection = objectionTo(request);
         if (objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
         }
-        Consumer consumer = consumers.get(request.memberId());
-        if (consumer == null) {
+        GroupConsumer groupConsumer = consumers.get(request.memberId());
+        if (groupConsumer == null) {
             holderOf(request.groupInstanceId())
                     .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
             String clientId = caller.clientId();
-            consumer = new Consumer(
+            groupConsumer = new GroupConsumer(
                     clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(), caller, request);
-            consumers.put(consumer.id, consumer);
+            consumers.put(groupConsumer.id, groupConsumer);
         }
-        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
-        consumer.terms = request;
-        consumer.charge();
+        groupConsumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        groupConsumer.terms = request;
+        groupConsumer.charge();
         var answer = new CompletableFuture<JoinGroupResponseData>();
-        consumer.joining = answer;
+        groupConsumer.joining = answer;
         rebalance(nowMillis);
         onTime(nowMillis);
         return answer;
@@ -97,7 +97,7 @@ final class ConsumerGroup {
         if (request.memberId().isEmpty() && consumers.size() >= MAX_CONSUMERS) {
             return Errors.GROUP_MAX_SIZE_REACHED;
         }
-        List<Consumer> others = consumers.values().stream()
+        List<GroupConsumer> others = consumers.values().stream()
                 .filter(other -> !other.id.equals(request.memberId()))
                 .toList();
         boolean agrees =
@@ -106,16 +106,16 @@ final class ConsumerGroup {
         return agrees ? Errors.NONE : Errors.INCONSISTENT_GROUP_PROTOCOL;
     }
 
-    private static Optional<String> commonProtocol(JoinGroupRequestData preferences, Collection<Consumer> all) {
+    private static Optional<String> commonProtocol(JoinGroupRequestData preferences, Collection<GroupConsumer> all) {
         return preferences.protocols().stream()
                 .map(JoinGroupRequestProtocol::name)
-                .filter(name -> all.stream().allMatch(consumer -> consumer.speaks(name)))
+                .filter(name -> all.stream().allMatch(groupConsumer -> groupConsumer.speaks(name)))
                 .findFirst();
     }
 
-    private Optional<Consumer> holderOf(@Nullable String instanceId) {
+    private Optional<GroupConsumer> holderOf(@Nullable String instanceId) {
         return consumers.values().stream()
-                .filter(consumer -> instanceId != null && instanceId.equals(consumer.terms.groupInstanceId()))
+                .filter(groupConsumer -> instanceId != null && instanceId.equals(groupConsumer.terms.groupInstanceId()))
                 .findFirst();
     }
 
@@ -131,31 +131,31 @@ final class ConsumerGroup {
             stateSinceMillis = nowMillis;
             state = State.JOINING;
             var again = new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-            consumers.values().forEach(consumer -> consumer.answerSync(again, nowMillis));
+            consumers.values().forEach(groupConsumer -> groupConsumer.answerSync(again, nowMillis));
         }
     }
 
-    private void remove(Consumer consumer, Errors why, long nowMillis) {
-        consumers.remove(consumer.id);
-        consumer.release();
-        consumer.turnAway(why, nowMillis);
+    private void remove(GroupConsumer groupConsumer, Errors why, long nowMillis) {
+        consumers.remove(groupConsumer.id);
+        groupConsumer.release();
+        groupConsumer.turnAway(why, nowMillis);
         rebalance(nowMillis);
     }
 
     /** Drops consumers that are silent or hold up a rebalance, and ends the joining once all have. */
     void onTime(long nowMillis) {
-        for (Consumer consumer : List.copyOf(consumers.values())) {
+        for (GroupConsumer groupConsumer : List.copyOf(consumers.values())) {
             boolean isAwaited = state == State.JOINING
-                    ? consumer.joining == null
-                    : state == State.SYNCING && consumer.syncing == null;
-            if (consumer.isSilent(nowMillis)
-                    || (isAwaited && nowMillis - stateSinceMillis > consumer.rebalanceTimeoutMillis())) {
-                remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+                    ? groupConsumer.joining == null
+                    : state == State.SYNCING && groupConsumer.syncing == null;
+            if (groupConsumer.isSilent(nowMillis)
+                    || (isAwaited && nowMillis - stateSinceMillis > groupConsumer.rebalanceTimeoutMillis())) {
+                remove(groupConsumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
             }
         }
         if (state == State.JOINING
                 && nowMillis >= notBeforeMillis
-                && consumers.values().stream().allMatch(consumer -> consumer.joining != null)) {
+                && consumers.values().stream().allMatch(groupConsumer -> groupConsumer.joining != null)) {
             beginGeneration(nowMillis);
         }
     }
@@ -164,43 +164,43 @@ final class ConsumerGroup {
         generation++;
         state = State.SYNCING;
         stateSinceMillis = nowMillis;
-        Consumer leader = leader();
+        GroupConsumer leader = leader();
         protocol = commonProtocol(leader.terms, consumers.values()).orElseThrow();
         List<JoinGroupResponseMember> all = consumers.values().stream()
-                .map(consumer -> new JoinGroupResponseMember()
-                        .setMemberId(consumer.id)
-                        .setGroupInstanceId(consumer.terms.groupInstanceId())
-                        .setMetadata(consumer.subscription(protocol)))
+                .map(groupConsumer -> new JoinGroupResponseMember()
+                        .setMemberId(groupConsumer.id)
+                        .setGroupInstanceId(groupConsumer.terms.groupInstanceId())
+                        .setMetadata(groupConsumer.subscription(protocol)))
                 .toList();
-        for (Consumer consumer : consumers.values()) {
-            consumer.assignment = new byte[0];
-            consumer.answerJoin(
+        for (GroupConsumer groupConsumer : consumers.values()) {
+            groupConsumer.assignment = new byte[0];
+            groupConsumer.answerJoin(
                     new JoinGroupResponseData()
                             .setGenerationId(generation)
                             .setProtocolType(protocolType())
                             .setProtocolName(protocol)
                             .setLeader(leader.id)
-                            .setMembers(consumer.equals(leader) ? all : List.of()),
+                            .setMembers(groupConsumer.equals(leader) ? all : List.of()),
                     nowMillis);
         }
     }
 
     CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request, long nowMillis) {
         Errors objection = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId(), nowMillis);
-        Consumer consumer = consumers.get(request.memberId());
-        if (consumer == null || objection != Errors.NONE) {
+        GroupConsumer groupConsumer = consumers.get(request.memberId());
+        if (groupConsumer == null || objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new SyncGroupResponseData().setErrorCode(objection.code()));
         }
-        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        groupConsumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
         var answer = new CompletableFuture<SyncGroupResponseData>();
-        consumer.syncing = answer;
-        if (state == State.SYNCING && consumer.equals(leader())) {
+        groupConsumer.syncing = answer;
+        if (state == State.SYNCING && groupConsumer.equals(leader())) {
             state = State.STABLE;
             for (SyncGroupRequestAssignment share : request.assignments()) {
                 Optional.ofNullable(consumers.get(share.memberId()))
                         .ifPresent(owner -> owner.assignment = share.assignment());
             }
-            consumers.values().forEach(Consumer::charge);
+            consumers.values().forEach(GroupConsumer::charge);
         }
         if (state == State.STABLE) {
             consumers
@@ -216,14 +216,14 @@ final class ConsumerGroup {
     }
 
     Errors heartbeat(String id, @Nullable String instanceId, int claimedGeneration, long nowMillis) {
-        Consumer consumer = consumers.get(id);
-        if (consumer == null) {
+        GroupConsumer groupConsumer = consumers.get(id);
+        if (groupConsumer == null) {
             return unknown(instanceId);
         }
         if (claimedGeneration != generation) {
             return Errors.ILLEGAL_GENERATION;
         }
-        consumer.heardAtMillis = nowMillis;
+        groupConsumer.heardAtMillis = nowMillis;
         return state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
     }
 
@@ -241,18 +241,19 @@ final class ConsumerGroup {
     }
 
     Errors leave(String id, @Nullable String instanceId, long nowMillis) {
-        Consumer consumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
-        if (consumer == null) {
+        GroupConsumer groupConsumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
+        if (groupConsumer == null) {
             return unknown(instanceId);
         }
-        remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+        remove(groupConsumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
         onTime(nowMillis);
         return Errors.NONE;
     }
 
     /** Sends its consumers to look for another coordinator. */
     void dissolve(long nowMillis) {
-        List.copyOf(consumers.values()).forEach(consumer -> remove(consumer, Errors.NOT_COORDINATOR, nowMillis));
+        List.copyOf(consumers.values())
+                .forEach(groupConsumer -> remove(groupConsumer, Errors.NOT_COORDINATOR, nowMillis));
     }
 
     DescribedGroup describe() {
@@ -261,13 +262,13 @@ final class ConsumerGroup {
                 .setProtocolType(protocolType())
                 .setProtocolData(state == State.STABLE ? protocol : "")
                 .setMembers(consumers.values().stream()
-                        .map(consumer -> new DescribedGroupMember()
-                                .setMemberId(consumer.id)
-                                .setGroupInstanceId(consumer.terms.groupInstanceId())
-                                .setClientId(consumer.clientId)
-                                .setClientHost(consumer.clientHost)
-                                .setMemberMetadata(consumer.subscription(protocol))
-                                .setMemberAssignment(consumer.assignment))
+                        .map(groupConsumer -> new DescribedGroupMember()
+                                .setMemberId(groupConsumer.id)
+                                .setGroupInstanceId(groupConsumer.terms.groupInstanceId())
+                                .setClientId(groupConsumer.clientId)
+                                .setClientHost(groupConsumer.clientHost)
+                                .setMemberMetadata(groupConsumer.subscription(protocol))
+                                .setMemberAssignment(groupConsumer.assignment))
                         .toList());
     }
 }

@@ -18,9 +18,9 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.wire.App;
-import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
  * Reads and writes one {@link GroupTable} for the gateway that holds the claim. Its thread does all the work.
@@ -53,9 +53,9 @@ final class TableWriter {
     private @Nullable CompletableFuture<Held> held;
     private boolean isWriting;
 
-    TableWriter(App app, int index, ServingClaim claim, Executor thread) {
-        this.app = app.name();
-        this.register = app.client().register(GroupTable.registerName(index));
+    TableWriter(GatewayApp gatewayApp, int index, ServingClaim claim, Executor thread) {
+        this.app = gatewayApp.name();
+        this.register = gatewayApp.client().register(GroupTable.registerName(index));
         this.claim = claim;
         this.thread = thread;
     }
@@ -79,12 +79,12 @@ final class TableWriter {
                         register.replace(found, GroupTable.following(found).encode()))
                 .thenCompose(own -> claim.confirmed().thenApply(_ -> new Held(own)))
                 .whenComplete((_, error) -> {
-                    if (Failures.is(Failure.OVER_QUOTA, error)) {
+                    if (KafkaErrors.is(Failure.OVER_QUOTA, error)) {
                         // An answer about a group has no room for a reason.
                         LOG.warn(
                                 "Some groups of {} cannot be served. {}",
                                 app,
-                                Failures.causeOf(error).getMessage());
+                                KafkaErrors.causeOf(error).getMessage());
                     }
                 });
     }
@@ -132,7 +132,7 @@ final class TableWriter {
                                 // It may be in the log whatever the error, so no commit in it gets a final refusal.
                                 held = null;
                                 throw new CoordinatorNotAvailableException(
-                                        Failures.causeOf(error).getMessage());
+                                        KafkaErrors.causeOf(error).getMessage());
                             }
                             held = CompletableFuture.completedFuture(new Held(written));
                             return null;

@@ -19,7 +19,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Names;
 
-/** One app's idempotent producers, and their {@link Run}s in the handover log. Any thread may call it, and the claim's does the work. */
+/** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
 final class IdempotentProducers implements ProducerState.Runs {
     /** At about 1 KiB each, a sixteenth of the heap. Beyond it, those that have been idle the longest are forgotten early. */
     private static final long MAX_STATES =
@@ -83,31 +83,31 @@ final class IdempotentProducers implements ProducerState.Runs {
     }
 
     @Override
-    public CompletableFuture<Void> store(ProducerState producer, Run run) {
+    public CompletableFuture<Void> store(ProducerState producer, SequenceRun sequenceRun) {
         runCount++;
         var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
         out.string(producer.partition.topic()).u32(producer.partition.partition());
-        out.i64(run.id.instance())
-                .i64(run.id.expiresAtMillis())
-                .i64(run.firstPosition)
-                .i64(run.firstSequence);
-        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
+        out.i64(sequenceRun.id.instance())
+                .i64(sequenceRun.id.expiresAtMillis())
+                .i64(sequenceRun.firstPosition)
+                .i64(sequenceRun.firstSequence);
+        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(sequenceRun.id));
     }
 
     private void inherit() {
-        var holders = new HashMap<Place, Run>();
+        var holders = new HashMap<Place, SequenceRun>();
         for (byte[] entry : claim.handover().takeInherited()) {
             var in = new ByteReader(entry);
             long producerId = in.i64();
             short epoch = (short) in.u16();
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
-            var run = new Run(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            stateOf(new Key(producerId, partition)).inherit(epoch, run);
+            var sequenceRun = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
+            stateOf(new Key(producerId, partition)).inherit(epoch, sequenceRun);
             // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
             // begins.
-            Run earlier = holders.put(new Place(run.id, partition), run);
+            SequenceRun earlier = holders.put(new Place(sequenceRun.id, partition), sequenceRun);
             if (earlier != null) {
-                earlier.endAt(earlier.firstPosition + run.firstSequence - earlier.firstSequence);
+                earlier.endAt(earlier.firstPosition + sequenceRun.firstSequence - earlier.firstSequence);
             }
         }
     }

@@ -90,7 +90,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
         }
         batch.ensureValid();
         if (batch.isTransactional() || batch.isControlBatch()) {
-            throw Produce.noTransactions();
+            throw ProduceHandler.noTransactions();
         }
         return batch;
     }

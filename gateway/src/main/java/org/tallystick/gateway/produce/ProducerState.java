@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.Failures;
 import org.tallystick.gateway.wire.Futures;
-import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
@@ -29,7 +29,7 @@ final class ProducerState {
     /** What the states of one app share. */
     interface Runs {
         /** Completes once it is certified. */
-        CompletableFuture<Void> store(ProducerState producer, Run run);
+        CompletableFuture<Void> store(ProducerState producer, SequenceRun sequenceRun);
 
         /** Whether it is so far back in the handover log that it may soon be dropped. */
         boolean isFarBack(long runNumber);
@@ -43,8 +43,8 @@ final class ProducerState {
     private final SharedIds ids;
     private final Runs stored;
     private final Executor thread;
-    private final InOrder order;
-    private final List<Run> runs = new ArrayList<>(1);
+    private final StepQueue order;
+    private final List<SequenceRun> runs = new ArrayList<>(1);
     private long lastRunNumber;
     private short epoch = -1;
 
@@ -66,7 +66,7 @@ final class ProducerState {
         this.ids = ids;
         this.stored = stored;
         this.thread = thread;
-        this.order = new InOrder(thread);
+        this.order = new StepQueue(thread);
     }
 
     short epoch() {
@@ -83,25 +83,26 @@ final class ProducerState {
     }
 
     /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
-    private boolean isForgotten(Run run) {
-        long provableUntilMillis = run.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
-        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(run.id), provableUntilMillis);
+    private boolean isForgotten(SequenceRun sequenceRun) {
+        long provableUntilMillis =
+                sequenceRun.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
+        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(sequenceRun.id), provableUntilMillis);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
-    void inherit(short itsEpoch, Run run) {
+    void inherit(short itsEpoch, SequenceRun sequenceRun) {
         if (itsEpoch != epoch) {
             runs.clear();
         }
         epoch = itsEpoch;
         nextPosition = -1;
         mustAskTheLog = true;
-        add(run);
+        add(sequenceRun);
     }
 
-    private void add(Run run) {
-        runs.forEach(earlier -> earlier.endAt(run.firstPosition));
-        runs.add(run);
+    private void add(SequenceRun sequenceRun) {
+        runs.forEach(earlier -> earlier.endAt(sequenceRun.firstPosition));
+        runs.add(sequenceRun);
         if (runs.size() > RUNS_KEPT) {
             runs.removeFirst();
         }
@@ -156,7 +157,7 @@ final class ProducerState {
                 // A known producer begins each epoch at 0, as with Kafka. The Java client can send a new batch
                 // under the new epoch before those that it has renumbered.
                 boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
-                runs.forEach(Run::end);
+                runs.forEach(SequenceRun::end);
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSequenceSeen;
@@ -177,21 +178,21 @@ final class ProducerState {
     /** A batch lies in one run, unless its ID expired when only a part of it was logged. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> sendFrom(
             long position, IncomingBatch batch, int index) {
-        Run run = runAt(position);
-        if (run == null) {
+        SequenceRun sequenceRun = runAt(position);
+        if (sequenceRun == null) {
             return settled.isDone()
                     ? beginRun(position, batch, index)
                     : settled.thenCompose(_ -> sendFrom(position, batch, index));
         }
-        CompletableFuture<?> obstacle = obstacleIn(run, position);
+        CompletableFuture<?> obstacle = obstacleIn(sequenceRun, position);
         if (obstacle != null) {
             return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
         }
-        if (run.isCertain() && position > run.sentUpTo()) {
+        if (sequenceRun.isCertain() && position > sequenceRun.sentUpTo()) {
             throw outOfOrder();
         }
-        int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
-        CompletableFuture<List<Receipt>> receipts = sendUnder(run, position, batch, index, end);
+        int end = index + (int) Math.min(batch.contents().size() - index, sequenceRun.endPosition() - position);
+        CompletableFuture<List<Receipt>> receipts = sendUnder(sequenceRun, position, batch, index, end);
         if (end == batch.contents().size()) {
             return CompletableFuture.completedFuture(receipts);
         }
@@ -200,26 +201,28 @@ final class ProducerState {
                         tail -> Stream.concat(head.stream(), tail.stream()).toList())));
     }
 
-    private @Nullable Run runAt(long position) {
-        for (Run run : runs.reversed()) {
-            if (position >= run.firstPosition && position < run.endPosition()) {
-                return run;
+    private @Nullable SequenceRun runAt(long position) {
+        for (SequenceRun sequenceRun : runs.reversed()) {
+            if (position >= sequenceRun.firstPosition && position < sequenceRun.endPosition()) {
+                return sequenceRun;
             }
         }
         return null;
     }
 
     /** What must happen before a batch can be sent under the run, or null. */
-    private @Nullable CompletableFuture<?> obstacleIn(Run run, long position) {
-        if (!run.isCertain() && mustAskTheLog) {
+    private @Nullable CompletableFuture<?> obstacleIn(SequenceRun sequenceRun, long position) {
+        if (!sequenceRun.isCertain() && mustAskTheLog) {
             // Or the library would take a number that is next for one that skips others.
-            return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
+            return Futures.on(thread, ids.publisherOf(sequenceRun.id).nextSequence(partition))
                     .thenRun(() -> mustAskTheLog = false);
         }
-        boolean isOld = ids.isPastHalfLife(run.id)
+        boolean isOld = ids.isPastHalfLife(sequenceRun.id)
                 || stored.isFarBack(lastRunNumber)
-                || position - run.firstPosition > MAX_RUN_RECORDS;
-        return run.isEnding() || (run.isOpen() && run.isCertain() && isOld) ? run.end() : null;
+                || position - sequenceRun.firstPosition > MAX_RUN_RECORDS;
+        return sequenceRun.isEnding() || (sequenceRun.isOpen() && sequenceRun.isCertain() && isOld)
+                ? sequenceRun.end()
+                : null;
     }
 
     private CompletableFuture<CompletableFuture<List<Receipt>>> beginRun(
@@ -227,48 +230,52 @@ final class ProducerState {
         if (position != (runs.isEmpty() ? nextPosition : runs.getLast().endPosition())) {
             throw outOfOrder();
         }
-        return ids.beginRun(partition, position, runs.isEmpty(), run -> {
+        return ids.beginRun(partition, position, runs.isEmpty(), sequenceRun -> {
             lastRunNumber = stored.count();
-            return stored.store(this, run).thenApply(_ -> {
-                add(run);
-                return sendUnder(run, position, batch, index, batch.contents().size());
+            return stored.store(this, sequenceRun).thenApply(_ -> {
+                add(sequenceRun);
+                return sendUnder(
+                        sequenceRun, position, batch, index, batch.contents().size());
             });
         });
     }
 
-    private CompletableFuture<List<Receipt>> sendUnder(Run run, long position, IncomingBatch batch, int from, int to) {
-        List<CompletableFuture<Receipt>> each = ids.publisherOf(run.id)
+    private CompletableFuture<List<Receipt>> sendUnder(
+            SequenceRun sequenceRun, long position, IncomingBatch batch, int from, int to) {
+        List<CompletableFuture<Receipt>> each = ids.publisherOf(sequenceRun.id)
                 .sendTogether(
-                        partition, run.sequenceAt(position), batch.contents().subList(from, to));
+                        partition,
+                        sequenceRun.sequenceAt(position),
+                        batch.contents().subList(from, to));
         long end = position + each.size();
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = Futures.forEach(each, receipt -> receipt)
                 .whenCompleteAsync(
                         (logged, error) -> {
                             if (error == null && ids.isOwn(logged.getLast())) {
-                                run.onOwnSliceLogged();
+                                sequenceRun.onOwnSliceLogged();
                             }
-                            if (error == null || Failures.is(Failure.RECEIPT_EXPIRED, error)) {
+                            if (error == null || KafkaErrors.is(Failure.RECEIPT_EXPIRED, error)) {
                                 nextPosition = Math.max(nextPosition, end);
                             } else {
-                                onFailed(run, position, each);
+                                onFailed(sequenceRun, position, each);
                             }
                         },
                         thread);
-        run.onSent(end, receipts);
+        sequenceRun.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
     }
 
     /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */
-    private void onFailed(Run run, long position, List<CompletableFuture<Receipt>> each) {
+    private void onFailed(SequenceRun sequenceRun, long position, List<CompletableFuture<Receipt>> each) {
         int logged = 0;
         while (!each.get(logged).isCompletedExceptionally()) {
             logged++;
         }
         Throwable error = each.get(logged).exceptionNow();
-        if (Failures.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
-            run.endAt(position + logged);
+        if (KafkaErrors.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
+            sequenceRun.endAt(position + logged);
         }
         nextPosition = Math.min(nextPosition, position);
     }

@@ -20,12 +20,12 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.wire.InOrder;
+import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.log.PublisherId;
 
 /**
  * The few expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
- * Kafka's producers come in any number. So in each partition an ID passes from one {@link Run} to the next, as soon as all of
+ * Kafka's producers come in any number. So in each partition an ID passes from one {@link SequenceRun} to the next, as soon as all of
  * the earlier one is acknowledged. Nobody is ever refused for lack of one.
  *
  * <p>IDs are drawn afresh at half their life, so whatever is sent under one can be sent again for as long. Its thread does all.
@@ -47,12 +47,12 @@ final class SharedIds {
     /** One ID in one partition. */
     private final class Slot {
         final Id id;
-        final InOrder takers = new InOrder(thread);
+        final StepQueue takers = new StepQueue(thread);
         int waiting;
         long takenAt;
 
         @Nullable
-        Run holder;
+        SequenceRun holder;
 
         Slot(Id id) {
             this.id = id;
@@ -99,19 +99,22 @@ final class SharedIds {
      * @param begin stores the run and sends its first batch. Until then nobody else takes the ID
      */
     <T> CompletableFuture<T> beginRun(
-            TopicPartition partition, long position, boolean isNewcomer, Function<Run, CompletableFuture<T>> begin) {
+            TopicPartition partition,
+            long position,
+            boolean isNewcomer,
+            Function<SequenceRun, CompletableFuture<T>> begin) {
         Slot slot = choose(partition, isNewcomer);
         slot.waiting++;
         slot.takenAt = ++runsBegun;
         return slot.takers
                 .then(() -> {
-                    Run last = slot.holder;
+                    SequenceRun last = slot.holder;
                     return (last == null ? CompletableFuture.completedFuture(null) : last.end()).thenCompose(_ -> {
                         if (!slot.isUsable()) {
                             throw tryAgain();
                         }
-                        slot.holder =
-                                new Run(slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
+                        slot.holder = new SequenceRun(
+                                slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
                         return begin.apply(slot.holder);
                     });
                 })

@@ -20,16 +20,16 @@ final class Login {
 
     private final @Nullable Users users;
     private final Executor checker;
-    private final Session.Source sessions;
+    private final RequestHandler.Source sessions;
     private volatile String user = "The app";
     private volatile @Nullable ClientProfile profile;
     private volatile boolean hasFailed;
     private boolean hasBegun;
 
-    Login(Entrance entrance, Executor checker, Session.Source sessions) {
+    Login(LoginPolicy loginPolicy, Executor checker, RequestHandler.Source sessions) {
         this.sessions = sessions;
-        this.users = entrance instanceof Entrance.ByPassword locked ? locked.users() : null;
-        this.profile = entrance instanceof Entrance.Open(ClientProfile only) ? only : null;
+        this.users = loginPolicy instanceof LoginPolicy.ByPassword locked ? locked.users() : null;
+        this.profile = loginPolicy instanceof LoginPolicy.Open(ClientProfile only) ? only : null;
         this.checker = checker;
     }
 
@@ -79,7 +79,7 @@ final class Login {
     private CompletableFuture<SaslAuthenticateResponseData> admit(String name, ClientProfile app) {
         return sessions.admit(app).handle((_, refusal) -> {
             if (refusal != null) {
-                return fail(Failures.causeOf(refusal).getMessage());
+                return fail(KafkaErrors.causeOf(refusal).getMessage());
             }
             user = name;
             profile = app;

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.transport.Origin;
+import org.tallystick.transport.SourceAddress;
 
 /**
  * Passwords are slow to check on purpose, so that is done away from the sockets. Addresses take turns, so a flood of guesses
@@ -23,19 +23,19 @@ final class PasswordChecks implements AutoCloseable {
 
     private final ExecutorService threads =
             Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("gateway-login", true));
-    private final LinkedHashMap<Origin, Deque<Runnable>> waiting = new LinkedHashMap<>();
+    private final LinkedHashMap<SourceAddress, Deque<Runnable>> waiting = new LinkedHashMap<>();
     private int working;
 
     Executor of(Channel channel) {
-        Origin origin = Origin.of((InetSocketAddress) channel.remoteAddress());
+        SourceAddress sourceAddress = SourceAddress.of((InetSocketAddress) channel.remoteAddress());
         return check -> {
-            add(origin, check);
-            channel.closeFuture().addListener(_ -> remove(origin, check));
+            add(sourceAddress, check);
+            channel.closeFuture().addListener(_ -> remove(sourceAddress, check));
         };
     }
 
-    private synchronized void add(Origin origin, Runnable check) {
-        waiting.computeIfAbsent(origin, _ -> new ArrayDeque<>()).push(check);
+    private synchronized void add(SourceAddress sourceAddress, Runnable check) {
+        waiting.computeIfAbsent(sourceAddress, _ -> new ArrayDeque<>()).push(check);
         if (working < THREADS) {
             working++;
             threads.execute(() -> {
@@ -46,12 +46,13 @@ final class PasswordChecks implements AutoCloseable {
         }
     }
 
-    private synchronized void remove(Origin origin, Runnable check) {
-        waiting.computeIfPresent(origin, (_, checks) -> checks.remove(check) && checks.isEmpty() ? null : checks);
+    private synchronized void remove(SourceAddress sourceAddress, Runnable check) {
+        waiting.computeIfPresent(
+                sourceAddress, (_, checks) -> checks.remove(check) && checks.isEmpty() ? null : checks);
     }
 
     private synchronized @Nullable Runnable takeNext() {
-        Map.Entry<Origin, Deque<Runnable>> first = waiting.pollFirstEntry();
+        Map.Entry<SourceAddress, Deque<Runnable>> first = waiting.pollFirstEntry();
         if (first == null) {
             working--;
             return null;

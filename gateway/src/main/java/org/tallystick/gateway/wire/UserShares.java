@@ -8,8 +8,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.tallystick.transport.Origin;
-import org.tallystick.transport.Strangers;
+import org.tallystick.transport.SourceAddress;
+import org.tallystick.transport.UnauthenticatedSockets;
 
 /**
  * Divides the gateway's connections and memory. A user may hold only as much of each as is still free, so one alone gets
@@ -20,47 +20,47 @@ final class UserShares {
     private static final int MAX_STRANGERS = 1024;
     private static final int MAX_CONNECTIONS = 8192;
 
-    private record User(MemoryShare memory, Set<Connection> connections) {}
+    private record User(MemoryShare memory, Set<KafkaConnection> connections) {}
 
     /** The rest is for the copies that are made on the way, and for the client library. */
     private final AtomicLong freeBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 3);
 
-    private final Strangers<Channel> strangers = new Strangers<>();
+    private final UnauthenticatedSockets<Channel> unauthenticatedSockets = new UnauthenticatedSockets<>();
     private final Map<String, User> users = new HashMap<>();
     private int freeConnections = MAX_CONNECTIONS;
 
     /** It always gets in. The oldest stranger from the address that has the most makes room. */
     synchronized void addStranger(Channel channel) {
-        strangers.add(Origin.of((InetSocketAddress) channel.remoteAddress()), false, channel);
+        unauthenticatedSockets.add(SourceAddress.of((InetSocketAddress) channel.remoteAddress()), false, channel);
         channel.closeFuture().addListener(_ -> removeStranger(channel));
-        if (strangers.all().size() > MAX_STRANGERS) {
-            strangers.evict().close();
+        if (unauthenticatedSockets.all().size() > MAX_STRANGERS) {
+            unauthenticatedSockets.evict().close();
         }
     }
 
     private synchronized void removeStranger(Channel channel) {
-        strangers.remove(channel);
+        unauthenticatedSockets.remove(channel);
     }
 
     /** It always gets in. If the user has its share, its own connection that has been quiet the longest makes room. */
-    synchronized MemoryShare addUser(String name, Connection connection) {
-        strangers.remove(connection.channel());
+    synchronized MemoryShare addUser(String name, KafkaConnection kafkaConnection) {
+        unauthenticatedSockets.remove(kafkaConnection.channel());
         User user = users.computeIfAbsent(name, _ -> new User(new MemoryShare(name, freeBytes), new HashSet<>()));
         if (user.connections.size() >= freeConnections) {
             user.connections.stream()
-                    .min(Comparator.comparingLong(Connection::heardAtNanos))
+                    .min(Comparator.comparingLong(KafkaConnection::heardAtNanos))
                     .ifPresent(quietest -> {
                         remove(user, quietest);
                         quietest.channel().close();
                     });
         }
-        user.connections.add(connection);
+        user.connections.add(kafkaConnection);
         freeConnections--;
-        connection.channel().closeFuture().addListener(_ -> remove(user, connection));
+        kafkaConnection.channel().closeFuture().addListener(_ -> remove(user, kafkaConnection));
         return user.memory;
     }
 
-    private synchronized void remove(User user, Connection connection) {
-        freeConnections += user.connections.remove(connection) ? 1 : 0;
+    private synchronized void remove(User user, KafkaConnection kafkaConnection) {
+        freeConnections += user.connections.remove(kafkaConnection) ? 1 : 0;
     }
 }

@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.tallystick.ledger.roster.Names;
+import org.tallystick.transport.config.AtomicFile;
 import org.tallystick.transport.config.ClientProfile;
-import org.tallystick.transport.config.WholeFile;
 
 /**
  * The file of a gateway's users. A line is {@code name salt hash profile}. It is read at each login, so changes need no
@@ -61,7 +61,7 @@ public record Users(Path file) {
 
     private void save(List<String> lines) throws IOException {
         String text = lines.stream().map(line -> line + "\n").collect(Collectors.joining());
-        WholeFile.write(file, text.getBytes(StandardCharsets.UTF_8), WholeFile.FOR_OWNER);
+        AtomicFile.write(file, text.getBytes(StandardCharsets.UTF_8), AtomicFile.FOR_OWNER);
     }
 
     Optional<ClientProfile> profileOf(String name, String password) {

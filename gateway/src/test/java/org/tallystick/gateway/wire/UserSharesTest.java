@@ -13,15 +13,15 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.transport.config.ClientProfile;
 
 /** Thousands of real logins would take minutes, so these connections skip the password. */
-class UserSharesTest implements Session.Source {
+class UserSharesTest implements RequestHandler.Source {
     private final UserShares shares = new UserShares();
 
     private List<Channel> connect(String user, int count) {
-        var entrance = new Entrance.ByPassword(Path.of(""), Path.of(""), new Users(Path.of("")));
+        var entrance = new LoginPolicy.ByPassword(Path.of(""), Path.of(""), new Users(Path.of("")));
         return Stream.<Channel>generate(EmbeddedChannel::new)
                 .limit(count)
                 .peek(channel -> shares.addUser(
-                        user, new Connection(channel, new Login(entrance, Runnable::run, this), shares, this)))
+                        user, new KafkaConnection(channel, new Login(entrance, Runnable::run, this), shares, this)))
                 .toList();
     }
 
@@ -43,7 +43,8 @@ class UserSharesTest implements Session.Source {
     }
 
     @Override
-    public Session open(ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
+    public RequestHandler open(
+            ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
         throw new UnsupportedOperationException();
     }
 }

@@ -3,15 +3,15 @@ package org.tallystick.ledger.audit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.evidence.Case;
-import org.tallystick.ledger.evidence.Dossier;
+import org.tallystick.ledger.evidence.EvidenceSet;
+import org.tallystick.ledger.evidence.ProvenOffence;
 
 /** Fills up as an audit runs, so that another thread can show the progress. Thread-safe. */
 public final class AuditReport {
     private static final int MAX_LISTED_PROBLEMS = 1000;
 
     private final List<String> problems = new ArrayList<>();
-    private final Dossier dossier = new Dossier();
+    private final EvidenceSet evidenceSet = new EvidenceSet();
     private long problemCount;
     private long work;
     private long workDone;
@@ -54,8 +54,8 @@ public final class AuditReport {
         }
     }
 
-    public synchronized void onEvidence(Case found) {
-        dossier.add(found);
+    public synchronized void onEvidence(ProvenOffence found) {
+        evidenceSet.add(found);
     }
 
     /**
@@ -70,7 +70,7 @@ public final class AuditReport {
             long inconclusiveLogs,
             long problemCount,
             List<String> problems,
-            List<Case> cases) {}
+            List<ProvenOffence> cases) {}
 
     public synchronized Summary summary() {
         return new Summary(
@@ -81,6 +81,6 @@ public final class AuditReport {
                 inconclusiveLogs,
                 problemCount,
                 List.copyOf(problems),
-                List.copyOf(dossier.cases()));
+                List.copyOf(evidenceSet.cases()));
     }
 }

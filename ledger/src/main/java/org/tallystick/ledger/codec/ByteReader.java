@@ -64,13 +64,13 @@ public final class ByteReader {
         if (buffer.hasArray()) {
             return new ByteReader(buffer).whole(read);
         }
-        Scratch scratch = Scratch.ofThisThread();
-        byte[] copy = scratch.borrow(buffer.remaining());
+        ScratchBuffer scratchBuffer = ScratchBuffer.ofThisThread();
+        byte[] copy = scratchBuffer.borrow(buffer.remaining());
         try {
             buffer.get(buffer.position(), copy, 0, buffer.remaining());
             return new ByteReader(copy, 0, buffer.remaining()).whole(read);
         } finally {
-            scratch.giveBack(copy);
+            scratchBuffer.giveBack(copy);
         }
     }
 

@@ -39,7 +39,7 @@ public final class SigningKey {
         return seed.clone();
     }
 
-    /** Signs what {@link Purpose#message} returned. */
+    /** Signs what {@link SignaturePurpose#message} returned. */
     public Signature sign(byte[] message) {
         NativeEd25519 fast = NativeEd25519.INSTANCE;
         if (fast == null) {

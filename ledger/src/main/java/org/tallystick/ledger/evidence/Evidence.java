@@ -19,8 +19,8 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.Succession;
-import org.tallystick.ledger.roster.Tenure;
+import org.tallystick.ledger.roster.KeyPeriod;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * The claim that the same members voted for two leaves that conflict. It holds hashes and signatures, and nothing of any
@@ -35,9 +35,9 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
     }
 
     /** The case against all who provably signed both, if the two conflict. It checks no signature unless they do. */
-    public static Optional<Case> between(Verifier verifier, int group, Testimony one, Testimony other) {
-        Testimony lower = one.leaf().height() <= other.leaf().height() ? one : other;
-        Testimony upper = one.leaf().height() <= other.leaf().height() ? other : one;
+    public static Optional<ProvenOffence> between(Verifier verifier, int group, LeafVotes one, LeafVotes other) {
+        LeafVotes lower = one.leaf().height() <= other.leaf().height() ? one : other;
+        LeafVotes upper = one.leaf().height() <= other.leaf().height() ? other : one;
         List<BatchHeader> link = upper.headersAbove(lower.leaf().height());
         Offence offence = new Evidence(group, lower.votes(), upper.votes(), link).conflict();
         if (offence == null) {
@@ -45,7 +45,7 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
         }
         var firsts = new ArrayList<SignedVote>();
         var seconds = new ArrayList<SignedVote>();
-        var culprits = new ArrayList<Case.Culprit>();
+        var culprits = new ArrayList<ProvenOffence.Culprit>();
         for (int member = 0; member < verifier.roster().members().size(); member++) {
             SignedVote first = lower.voteOf(member);
             SignedVote second = upper.voteOf(member);
@@ -60,10 +60,10 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
             }
         }
         var evidence = new Evidence(group, lower.withOnly(firsts), upper.withOnly(seconds), link);
-        return culprits.isEmpty() ? Optional.empty() : Optional.of(new Case(evidence, offence, culprits));
+        return culprits.isEmpty() ? Optional.empty() : Optional.of(new ProvenOffence(evidence, offence, culprits));
     }
 
-    private Optional<Case> ifValid(Verifier verifier) {
+    private Optional<ProvenOffence> ifValid(Verifier verifier) {
         try {
             return Optional.of(verify(verifier));
         } catch (InvalidProofException e) {
@@ -71,7 +71,7 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
         }
     }
 
-    public Case verify(Verifier verifier) throws InvalidProofException {
+    public ProvenOffence verify(Verifier verifier) throws InvalidProofException {
         Offence offence = conflict();
         if (offence == null) {
             throw new InvalidProofException("the two votes do not conflict");
@@ -81,8 +81,9 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
                         && first.votes().size() == second.votes().size(),
                 "the two lists of signers differ");
         int seats = verifier.roster().members().size();
-        int leader = Succession.leader(first.leaf().partition(), first.leaf().view(), seats);
-        var culprits = new ArrayList<Case.Culprit>();
+        int leader =
+                LeaderSchedule.leader(first.leaf().partition(), first.leaf().view(), seats);
+        var culprits = new ArrayList<ProvenOffence.Culprit>();
         int previous = -1;
         for (int i = 0; i < first.votes().size(); i++) {
             int signer = first.votes().get(i).signer();
@@ -93,15 +94,15 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
             culprits.add(culpritAt(i, verifier));
             previous = signer;
         }
-        return new Case(this, offence, culprits);
+        return new ProvenOffence(this, offence, culprits);
     }
 
-    private Case.Culprit culpritAt(int index, Verifier verifier) throws InvalidProofException {
-        Tenure key = verifier.verifyVote(group, first, index);
+    private ProvenOffence.Culprit culpritAt(int index, Verifier verifier) throws InvalidProofException {
+        KeyPeriod key = verifier.verifyVote(group, first, index);
         // A node with a new key may have a new disk, or a new owner, and knows nothing of what the old one signed.
         check(key.equals(verifier.verifyVote(group, second, index)), "the two votes are under different keys");
         int member = first.votes().get(index).signer();
-        return new Case.Culprit(member, verifier.ownerOf(group, key, member), key.from(), !key.isCurrent());
+        return new ProvenOffence.Culprit(member, verifier.ownerOf(group, key, member), key.from(), !key.isCurrent());
     }
 
     /** How the leaves and phases conflict, whoever signed them. Null if they do not. */
@@ -110,7 +111,7 @@ public record Evidence(int group, QuorumProof first, QuorumProof second, List<Ba
         Leaf other = second.leaf();
         // A recovery can give up attested batches, and honest members then attest others at the same heights.
         if (one.partition() != other.partition()
-                || Succession.recoveryOf(one.view()) != Succession.recoveryOf(other.view())) {
+                || LeaderSchedule.recoveryOf(one.view()) != LeaderSchedule.recoveryOf(other.view())) {
             return null;
         }
         boolean areRivals = link.isEmpty()

@@ -10,8 +10,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
@@ -25,7 +25,7 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
     public record Approval(int member, Signature signature) implements Encodable {
         public static Approval sign(Digest exchange, SigningKey authority, int member, RecoveryPlan plan) {
-            return new Approval(member, authority.sign(Purpose.RECOVERY.message(exchange, plan)));
+            return new Approval(member, authority.sign(SignaturePurpose.RECOVERY.message(exchange, plan)));
         }
 
         /** A signer's own node must have reported, so that a quorum of approvals means that a quorum has stopped voting. */
@@ -35,7 +35,7 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
                     && roster.members()
                             .get(member)
                             .authority()
-                            .verifies(Purpose.RECOVERY.message(roster.exchange(), plan), signature);
+                            .verifies(SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
         }
 
         public static Approval read(ByteReader in) {

@@ -35,8 +35,8 @@ public final class Catalog {
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 512;
 
-    private final Topics topics = new Topics();
-    private final Rules rules;
+    private final TopicTable topicTable = new TopicTable();
+    private final AgreedLimits agreedLimits;
     private final GovernanceShares shares = new GovernanceShares(this);
     private final Revocations revocations = new Revocations();
     private final RecoveryLog recoveries = new RecoveryLog();
@@ -49,8 +49,8 @@ public final class Catalog {
 
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
-        rules = new Rules(this.roster);
-        topics.setGroupCount(this.roster.groups().size());
+        agreedLimits = new AgreedLimits(this.roster);
+        topicTable.setGroupCount(this.roster.groups().size());
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
 
@@ -69,9 +69,9 @@ public final class Catalog {
         shares.charge(batch.slices());
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
-            topics.followRecovery(checkpoint.recovery());
+            topicTable.followRecovery(checkpoint.recovery());
         }
-        int firstNew = topics.nextPartition();
+        int firstNew = topicTable.nextPartition();
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
             for (byte[] record : slice.records().toList()) {
@@ -81,15 +81,15 @@ public final class Catalog {
                 }
             }
         }
-        return topics.from(firstNew).toList();
+        return topicTable.from(firstNew).toList();
     }
 
     private @Nullable String apply(byte[] record, AppId app) {
         return switch (record.length == 0 ? 0 : record[0]) {
             case CreateTopic.TYPE -> parse(record, CreateTopic::read, command -> create(command, app));
             case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
-            case Propose.TYPE -> parse(record, Propose::read, decisions::open);
-            case Vote.TYPE -> parse(record, Vote::read, decisions::vote);
+            case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
+            case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
             default -> "it is no governance command";
         };
@@ -162,9 +162,9 @@ public final class Catalog {
     }
 
     private @Nullable String create(CreateTopic command, AppId app) {
-        Effect effect = TopicFounding.byApp(command, app, this);
-        effect.carryOut();
-        return effect.objection();
+        ChangeEffect changeEffect = TopicCreationRules.byApp(command, app, this);
+        changeEffect.carryOut();
+        return changeEffect.objection();
     }
 
     /** The founding roster, with the groups and the changes that the log has added so far. */
@@ -176,8 +176,8 @@ public final class Catalog {
         return head;
     }
 
-    public Rules rules() {
-        return rules;
+    public AgreedLimits rules() {
+        return agreedLimits;
     }
 
     public GovernanceShares shares() {
@@ -190,7 +190,7 @@ public final class Catalog {
 
     /** The number of group 0's last recovery that a checkpoint has stated, or 0. */
     public int recovery() {
-        return topics.recovery();
+        return topicTable.recovery();
     }
 
     public RecoveryLog recoveries() {
@@ -198,7 +198,7 @@ public final class Catalog {
     }
 
     public Placements placements() {
-        return topics.placements;
+        return topicTable.placements;
     }
 
     public PublisherRules publisherRules() {
@@ -228,7 +228,7 @@ public final class Catalog {
 
     /** A name stands for one topic for ever, even after its deletion. */
     public Optional<Topic> everCreated(String name) {
-        return topics.named(name).map(TopicHistory::latest);
+        return topicTable.named(name).map(TopicHistory::latest);
     }
 
     /** Empty for the governance log, and for an ID that no topic has. The topic may have been deleted. */
@@ -237,7 +237,7 @@ public final class Catalog {
     }
 
     public Optional<TopicHistory> historyOf(int partition) {
-        return topics.of(partition);
+        return topicTable.of(partition);
     }
 
     /** The governance log is kept for ever. */
@@ -247,29 +247,29 @@ public final class Catalog {
 
     /** In the order of their creation, without the deleted ones. */
     public List<Topic> topics() {
-        return topics.from(0).filter(topic -> !topic.isDeleted()).toList();
+        return topicTable.from(0).filter(topic -> !topic.isDeleted()).toList();
     }
 
     // The rest is for the effects of changes.
 
-    Effect withTopic(String name, Function<Topic, Effect> effect) {
-        return topic(name).map(effect).orElseGet(() -> Effect.impossible("there is no topic '" + name + "'"));
+    ChangeEffect withTopic(String name, Function<Topic, ChangeEffect> effect) {
+        return topic(name).map(effect).orElseGet(() -> ChangeEffect.impossible("there is no topic '" + name + "'"));
     }
 
-    Effect withMembers(Stream<String> names, Supplier<Effect> effect) {
+    ChangeEffect withMembers(Stream<String> names, Supplier<ChangeEffect> effect) {
         return names.filter(name -> roster.members().stream()
                         .noneMatch(member -> member.name().equals(name)))
                 .findFirst()
-                .map(name -> Effect.impossible("there is no member '" + name + "'"))
+                .map(name -> ChangeEffect.impossible("there is no member '" + name + "'"))
                 .orElseGet(effect);
     }
 
-    Topics topicTable() {
-        return topics;
+    TopicTable topicTable() {
+        return topicTable;
     }
 
     void change(String topic, UnaryOperator<Topic> change) {
-        topics.change(topic, head.height(), change);
+        topicTable.change(topic, head.height(), change);
         changedAtHead.add(topic);
         revisedAtHeight = head.height();
     }
@@ -296,6 +296,6 @@ public final class Catalog {
 
     void setRoster(Roster changed) {
         roster = changed;
-        topics.setGroupCount(changed.groups().size());
+        topicTable.setGroupCount(changed.groups().size());
     }
 }

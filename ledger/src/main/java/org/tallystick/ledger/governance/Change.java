@@ -22,7 +22,7 @@ public sealed interface Change extends Encodable
     String subject();
 
     /** What it would do to the catalog as that stands. Asking changes nothing. */
-    Effect effectOn(Catalog catalog);
+    ChangeEffect effectOn(Catalog catalog);
 
     static Change read(ByteReader in) {
         return switch (in.peekU16(0) >> 8) {

@@ -25,10 +25,12 @@ public record ChangeSeat(SeatChange change) implements Change {
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         Roster roster = catalog.roster();
         String objection = objectionIn(roster);
-        return objection != null ? Effect.impossible(objection) : Effect.of(null, differencesFrom(roster), () -> {});
+        return objection != null
+                ? ChangeEffect.impossible(objection)
+                : ChangeEffect.of(null, differencesFrom(roster), () -> {});
     }
 
     private @Nullable String objectionIn(Roster roster) {

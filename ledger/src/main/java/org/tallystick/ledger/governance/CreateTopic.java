@@ -23,8 +23,8 @@ public record CreateTopic(
         Retention retention,
         boolean checksSignatures,
         int spread,
-        @Nullable Audience publishers,
-        Audience readers)
+        @Nullable AppSet publishers,
+        AppSet readers)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
@@ -39,7 +39,7 @@ public record CreateTopic(
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
-        this(name, partitionCount, retention, checksSignatures, spread, null, Audience.EVERYONE);
+        this(name, partitionCount, retention, checksSignatures, spread, null, AppSet.EVERYONE);
     }
 
     public CreateTopic(
@@ -64,7 +64,7 @@ public record CreateTopic(
      * that member's word. Anyone may under a common name. The log applies this, so no way of creating a topic can forget it.
      */
     public Access accessFor(String owner) {
-        Audience byDefault = name.startsWith(owner + ".") ? Audience.of(owner) : Audience.EVERYONE;
+        AppSet byDefault = name.startsWith(owner + ".") ? AppSet.of(owner) : AppSet.EVERYONE;
         return new Access(publishers == null ? byDefault : publishers, readers);
     }
 
@@ -75,8 +75,8 @@ public record CreateTopic(
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
-        return TopicFounding.byMotion(this, catalog);
+    public ChangeEffect effectOn(Catalog catalog) {
+        return TopicCreationRules.byMotion(this, catalog);
     }
 
     public static CreateTopic read(ByteReader in) {
@@ -87,8 +87,8 @@ public record CreateTopic(
                 Retention.read(in),
                 in.bool(),
                 in.u16(),
-                in.optional(Audience::read),
-                Audience.read(in));
+                in.optional(AppSet::read),
+                AppSet.read(in));
     }
 
     @Override

@@ -19,7 +19,7 @@ public record Decision(
         int number,
         Motion motion,
         State state,
-        List<Voice> voices,
+        List<CountedVote> voices,
         long height,
         List<Difference> differences,
         @Nullable String objection) {
@@ -42,7 +42,7 @@ public record Decision(
     }
 
     /** @param voter as the roster had it then */
-    public record Voice(Member voter, Vote vote, long height, long timeMillis) {}
+    public record CountedVote(Member voter, MotionVote vote, long height, long timeMillis) {}
 
     public Decision {
         voices = List.copyOf(voices);
@@ -61,7 +61,8 @@ public record Decision(
     /** The names of those whose last word is to approve, or to reject. A vote lapses with the key that signed it. */
     public List<String> side(boolean approves, Roster roster) {
         var lastWord = new LinkedHashMap<Member, Boolean>();
-        voices.forEach(voice -> lastWord.put(voice.voter(), voice.vote().approves()));
+        voices.forEach(countedVote ->
+                lastWord.put(countedVote.voter(), countedVote.vote().approves()));
         return roster.members().stream()
                 .filter(member -> Boolean.valueOf(approves).equals(lastWord.get(member)))
                 .map(Member::name)

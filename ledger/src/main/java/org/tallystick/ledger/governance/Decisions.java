@@ -37,8 +37,8 @@ public final class Decisions {
 
     /** Returns why the record has no effect, or null if it has one. */
     @Nullable
-    String open(Propose record) {
-        Vote approval = record.approval();
+    String open(OpenMotion record) {
+        MotionVote approval = record.approval();
         if (numbers.containsKey(approval.motion())) {
             return "the proposal is in the log already";
         }
@@ -60,17 +60,17 @@ public final class Decisions {
 
     /** Returns why the record has no effect, or null if it has one. */
     @Nullable
-    String vote(Vote vote) {
-        String objection = objectionTo(vote);
+    String vote(MotionVote motionVote) {
+        String objection = objectionTo(motionVote);
         if (objection == null) {
-            count(on(vote.motion()).orElseThrow(), vote);
+            count(on(motionVote.motion()).orElseThrow(), motionVote);
         }
         return objection;
     }
 
     /** Why the vote would not count now, or null if it would. A rejection is final, so an old approval cannot be replayed. */
-    public @Nullable String objectionTo(Vote vote) {
-        Decision decision = on(vote.motion()).orElse(null);
+    public @Nullable String objectionTo(MotionVote motionVote) {
+        Decision decision = on(motionVote.motion()).orElse(null);
         Roster roster = catalog.roster();
         if (decision == null) {
             return "there is no such proposal";
@@ -79,28 +79,28 @@ public final class Decisions {
             return "proposal " + decision.number() + " is closed ("
                     + decision.state().name().toLowerCase(Locale.ROOT) + ")";
         }
-        if (vote.member() >= roster.members().size()) {
+        if (motionVote.member() >= roster.members().size()) {
             return "there is no such member";
         }
-        String member = roster.memberName(vote.member());
+        String member = roster.memberName(motionVote.member());
         if (decision.side(false, roster).contains(member)) {
             return member + " has rejected proposal " + decision.number() + ", which is final";
         }
-        if (vote.approves() && decision.side(true, roster).contains(member)) {
+        if (motionVote.approves() && decision.side(true, roster).contains(member)) {
             return member + " has approved proposal " + decision.number() + " already";
         }
-        return vote.isValidIn(roster) ? null : "the vote is not signed by the authority of " + member;
+        return motionVote.isValidIn(roster) ? null : "the vote is not signed by the authority of " + member;
     }
 
-    private void count(Decision before, Vote vote) {
+    private void count(Decision before, MotionVote motionVote) {
         ChainHead head = catalog.head();
         var voices = new ArrayList<>(before.voices());
-        voices.add(new Decision.Voice(
-                catalog.roster().members().get(vote.member()), vote, head.height(), head.timeMillis()));
-        var prospect = Prospect.of(before.motion().changes(), catalog);
+        voices.add(new Decision.CountedVote(
+                catalog.roster().members().get(motionVote.member()), motionVote, head.height(), head.timeMillis()));
+        var motionEffect = MotionEffect.of(before.motion().changes(), catalog);
         var counted = new Decision(
                 before.number(), before.motion(), before.state(), voices, before.height(), List.of(), null);
-        Decision.State state = judge(counted, vote, prospect);
+        Decision.State state = judge(counted, motionVote, motionEffect);
         all.set(
                 before.number() - 1,
                 new Decision(
@@ -109,13 +109,13 @@ public final class Decisions {
                         state,
                         voices,
                         state == Decision.State.OPEN ? before.height() : head.height(),
-                        prospect.differences(),
-                        state == Decision.State.FAILED ? prospect.objection() : null));
-        if (!vote.approves() && before.motion().changes().get(0) instanceof ChangeSeat) {
+                        motionEffect.differences(),
+                        state == Decision.State.FAILED ? motionEffect.objection() : null));
+        if (!motionVote.approves() && before.motion().changes().get(0) instanceof ChangeSeat) {
             catalog.revise();
         }
         if (state == Decision.State.ENACTED) {
-            prospect.effects().forEach(Effect::carryOut);
+            motionEffect.effects().forEach(ChangeEffect::carryOut);
         }
     }
 
@@ -146,16 +146,16 @@ public final class Decisions {
                 objection);
     }
 
-    private Decision.State judge(Decision decision, Vote last, Prospect prospect) {
+    private Decision.State judge(Decision decision, MotionVote last, MotionEffect motionEffect) {
         Roster roster = catalog.roster();
         if (decision.stateAt(catalog.head().timeMillis()) == Decision.State.EXPIRED) {
             return Decision.State.EXPIRED;
         }
-        if (prospect.objection() != null) {
+        if (motionEffect.objection() != null) {
             return Decision.State.FAILED;
         }
         if (last.approves()) {
-            if (!prospect.passesWith(decision.side(true, roster))) {
+            if (!motionEffect.passesWith(decision.side(true, roster))) {
                 return Decision.State.OPEN;
             }
             return decision.motion().changes().get(0) instanceof ChangeSeat
@@ -164,6 +164,6 @@ public final class Decisions {
         }
         boolean isWithdrawn = last.member() == decision.motion().proposer();
         int left = roster.members().size() - decision.side(false, roster).size();
-        return isWithdrawn || left < prospect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
+        return isWithdrawn || left < motionEffect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
     }
 }

@@ -19,10 +19,10 @@ public record DeleteTopic(String topic) implements Change {
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withTopic(
                 topic,
-                found -> Effect.of(
+                found -> ChangeEffect.of(
                         null,
                         List.of(new Difference(
                                 subject(), "owned by " + found.owner() + ", with all its messages", null)),

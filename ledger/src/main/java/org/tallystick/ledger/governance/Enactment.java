@@ -23,7 +23,7 @@ import org.tallystick.ledger.roster.SeatChange;
  * A record of the governance log that begins the next epoch. Any app may submit it. It carries the approvals, so whether
  * it has effect follows from its batch and the roster alone, and the batch's certificate proves the change to anybody.
  */
-public record Enactment(Motion motion, List<Vote> approvals) implements Encodable {
+public record Enactment(Motion motion, List<MotionVote> approvals) implements Encodable {
     /** Enough for a seat with several hundred nodes. */
     public static final int MAX_BYTES = 128 * Limits.KIB;
 
@@ -40,9 +40,9 @@ public record Enactment(Motion motion, List<Vote> approvals) implements Encodabl
         return new Enactment(
                 decision.motion(),
                 decision.voices().stream()
-                        .filter(voice -> roster.members().contains(voice.voter())
-                                && approvers.contains(voice.voter().name()))
-                        .map(Decision.Voice::vote)
+                        .filter(countedVote -> roster.members().contains(countedVote.voter())
+                                && approvers.contains(countedVote.voter().name()))
+                        .map(Decision.CountedVote::vote)
                         .toList());
     }
 
@@ -90,10 +90,10 @@ public record Enactment(Motion motion, List<Vote> approvals) implements Encodabl
     private boolean isWithdrawn(Decision decision, long height) {
         return (decision.state() == Decision.State.REJECTED && decision.height() <= height)
                 || decision.voices().stream()
-                        .filter(voice -> !voice.vote().approves() && voice.height() <= height)
-                        .anyMatch(voice -> approvals.stream()
+                        .filter(countedVote -> !countedVote.vote().approves() && countedVote.height() <= height)
+                        .anyMatch(countedVote -> approvals.stream()
                                 .anyMatch(approval ->
-                                        approval.member() == voice.vote().member()));
+                                        approval.member() == countedVote.vote().member()));
     }
 
     /**
@@ -135,17 +135,17 @@ public record Enactment(Motion motion, List<Vote> approvals) implements Encodabl
         List<Member> members = roster.lineage().membersIn(change().epoch() - 1);
         Digest digest = motion.digest();
         return approvals.size() >= roster.group(GroupTree.ROOT).quorum()
-                && approvals.stream().map(Vote::member).distinct().count() == approvals.size()
+                && approvals.stream().map(MotionVote::member).distinct().count() == approvals.size()
                 && approvals.stream()
-                        .allMatch(vote -> vote.approves()
-                                && vote.motion().equals(digest)
-                                && vote.isSignedByOneOf(members, roster.exchange()));
+                        .allMatch(motionVote -> motionVote.approves()
+                                && motionVote.motion().equals(digest)
+                                && motionVote.isSignedByOneOf(members, roster.exchange()));
     }
 
     public static Enactment read(ByteReader in) {
         require(in.remaining() <= MAX_BYTES, "an enactment is too long");
         require(in.u8() == TYPE, "unknown governance command");
-        return new Enactment(Motion.read(in), in.list(Group.MAX_SIZE, Vote::read));
+        return new Enactment(Motion.read(in), in.list(Group.MAX_SIZE, MotionVote::read));
     }
 
     @Override

@@ -99,7 +99,7 @@ public final class GovernanceShares {
     }
 
     private static long surchargeFor(ByteBuffer record) {
-        boolean isProposal = record.hasRemaining() && record.get(record.position()) == Propose.TYPE;
+        boolean isProposal = record.hasRemaining() && record.get(record.position()) == OpenMotion.TYPE;
         return RECORD_OVERHEAD_BYTES + (isProposal ? (PROPOSAL_WEIGHT - 1L) * record.remaining() : 0);
     }
 

@@ -11,8 +11,8 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Succession;
 
 /**
  * What the authorities sign to restart a group in which more than f nodes have forgotten their votes. See docs/recovery.md.
@@ -62,7 +62,7 @@ public record RecoveryPlan(
     }
 
     public static void requireNumber(int number) {
-        require(number >= 1 && number <= Succession.MAX_RECOVERY, "a recovery's number must be 1 to 1,000");
+        require(number >= 1 && number <= LeaderSchedule.MAX_RECOVERY, "a recovery's number must be 1 to 1,000");
     }
 
     public Optional<Reporter> reporter(int member) {

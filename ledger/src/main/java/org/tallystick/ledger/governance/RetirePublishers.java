@@ -36,10 +36,10 @@ public record RetirePublishers(String member, String app, long firstInstance, lo
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withMembers(
                 Stream.of(member),
-                () -> Effect.of(
+                () -> ChangeEffect.of(
                         app.equals(EVERY_APP) ? null : member,
                         List.of(new Difference(subject(), "as they are", "retired for ever")),
                         () -> catalog.retire(this)));

@@ -31,11 +31,11 @@ public record Revoke(String member, String app, @Nullable VerifyingKey key) impl
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         boolean isValid = catalog.revocations().heightOf(member, app, key) == Revocations.NEVER;
         return catalog.withMembers(
                 Stream.of(member),
-                () -> Effect.of(
+                () -> ChangeEffect.of(
                         member,
                         List.of(new Difference(subject(), isValid ? "valid" : "revoked", "revoked")),
                         () -> catalog.revoke(this)));

@@ -6,7 +6,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.roster.Names;
 
 /** Says who has one right to a topic. Within its own namespace a member may narrow that alone. */
-public record SetAccess(String topic, Right right, Audience audience) implements Change {
+public record SetAccess(String topic, Right right, AppSet audience) implements Change {
     static final int TYPE = 17;
 
     public SetAccess {
@@ -19,12 +19,12 @@ public record SetAccess(String topic, Right right, Audience audience) implements
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withMembers(
                 audience.members(),
                 () -> catalog.withTopic(topic, found -> {
-                    Audience before = found.access().of(right);
-                    return Effect.of(
+                    AppSet before = found.access().of(right);
+                    return ChangeEffect.of(
                             !found.isCommon() && audience.isWithin(before) ? found.owner() : null,
                             List.of(new Difference(subject(), before.toString(), audience.toString())),
                             () -> catalog.change(
@@ -34,7 +34,7 @@ public record SetAccess(String topic, Right right, Audience audience) implements
 
     static SetAccess read(ByteReader in) {
         in.skip(1);
-        return new SetAccess(in.string(Names.MAX_LENGTH), in.oneOf(Right.values()), Audience.read(in));
+        return new SetAccess(in.string(Names.MAX_LENGTH), in.oneOf(Right.values()), AppSet.read(in));
     }
 
     @Override

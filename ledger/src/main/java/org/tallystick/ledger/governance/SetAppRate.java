@@ -27,18 +27,18 @@ public record SetAppRate(String member, String app, long bytesPerSecond) impleme
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
-        Rules rules = catalog.rules();
-        long after = Math.min(bytesPerSecond, rules.limit(Limit.APP_RATE, member));
+    public ChangeEffect effectOn(Catalog catalog) {
+        AgreedLimits agreedLimits = catalog.rules();
+        long after = Math.min(bytesPerSecond, agreedLimits.limit(Limit.APP_RATE, member));
         return catalog.withMembers(
                 Stream.of(member),
-                () -> Effect.of(
+                () -> ChangeEffect.of(
                         member,
                         List.of(new Difference(
                                 subject(),
-                                Limit.APP_RATE.describe(rules.rateOf(member, app)),
+                                Limit.APP_RATE.describe(agreedLimits.rateOf(member, app)),
                                 Limit.APP_RATE.describe(after))),
-                        () -> rules.setRate(member, app, bytesPerSecond)));
+                        () -> agreedLimits.setRate(member, app, bytesPerSecond)));
     }
 
     static SetAppRate read(ByteReader in) {

@@ -8,13 +8,13 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.roster.Names;
 
 /** Says which of a member's apps may create topics for it. That is its own affair. */
-public record SetCreators(String member, Audience apps) implements Change {
+public record SetCreators(String member, AppSet apps) implements Change {
     static final int TYPE = 21;
 
     public SetCreators {
         Names.require(member);
         MalformedException.require(
-                apps.isWithin(Audience.of(member)), "only a member's own apps can create topics for it");
+                apps.isWithin(AppSet.of(member)), "only a member's own apps can create topics for it");
     }
 
     @Override
@@ -23,10 +23,10 @@ public record SetCreators(String member, Audience apps) implements Change {
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withMembers(
                 Stream.of(member),
-                () -> Effect.of(
+                () -> ChangeEffect.of(
                         member,
                         List.of(new Difference(
                                 subject(), catalog.rules().creatorsOf(member).toString(), apps.toString())),
@@ -35,7 +35,7 @@ public record SetCreators(String member, Audience apps) implements Change {
 
     static SetCreators read(ByteReader in) {
         in.skip(1);
-        return new SetCreators(in.string(Names.MAX_LENGTH), Audience.read(in));
+        return new SetCreators(in.string(Names.MAX_LENGTH), AppSet.read(in));
     }
 
     @Override

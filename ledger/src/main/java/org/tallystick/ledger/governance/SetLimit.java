@@ -31,10 +31,10 @@ public record SetLimit(Limit limit, String member, long value) implements Change
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withMembers(
                 member.isEmpty() ? Stream.empty() : Stream.of(member),
-                () -> Effect.of(
+                () -> ChangeEffect.of(
                         null,
                         List.of(new Difference(
                                 subject(),

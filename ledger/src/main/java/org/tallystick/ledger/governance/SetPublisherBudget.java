@@ -27,12 +27,12 @@ public record SetPublisherBudget(String topic, int budget) implements Change {
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         PublisherRules rules = catalog.publisherRules();
         long height = catalog.head().height();
         return catalog.withTopic(
                 topic,
-                found -> Effect.of(
+                found -> ChangeEffect.of(
                         null,
                         List.of(new Difference(
                                 subject(), Integer.toString(rules.budget(found, height)), Integer.toString(budget))),

@@ -20,12 +20,12 @@ public record SetRetention(String topic, Retention retention) implements Change 
     }
 
     @Override
-    public Effect effectOn(Catalog catalog) {
+    public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withTopic(topic, found -> {
             boolean isOwnAffair = !found.isCommon()
                     && retention.isAtLeast(found.retention())
                     && retention.millis() <= catalog.rules().limit(Limit.RETENTION, found.owner());
-            return Effect.of(
+            return ChangeEffect.of(
                     isOwnAffair ? found.owner() : null,
                     List.of(new Difference(subject(), Amounts.of(found.retention()), Amounts.of(retention))),
                     () -> catalog.change(topic, latest -> latest.with(retention)));

@@ -8,8 +8,8 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Credential;
 
@@ -39,7 +39,7 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
     }
 
     private static byte[] message(Digest exchange, int size, Digest root) {
-        return Purpose.REQUEST.message(exchange, out -> out.u16(size).put(root));
+        return SignaturePurpose.REQUEST.message(exchange, out -> out.u16(size).put(root));
     }
 
     public static Authorship read(ByteReader in) {

@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * What a batch holds in place of slices. It takes a height but no offset.
@@ -29,7 +29,7 @@ public record Checkpoint(
         RowRemoval removal)
         implements Encodable {
     public Checkpoint {
-        require(recovery >= 0 && recovery <= Succession.MAX_RECOVERY, "a checkpoint's recovery is out of range");
+        require(recovery >= 0 && recovery <= LeaderSchedule.MAX_RECOVERY, "a checkpoint's recovery is out of range");
     }
 
     /** One that states no placements and no recovery. */

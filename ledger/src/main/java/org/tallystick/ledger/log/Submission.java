@@ -6,7 +6,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.Credential;
 
 /** A slice on its way into the log. */
-public record Submission(Slice slice, Admission admission) implements Encodable {
+public record Submission(Slice slice, Authenticator admission) implements Encodable {
     public SliceHeader header() {
         return slice.header();
     }
@@ -20,7 +20,7 @@ public record Submission(Slice slice, Admission admission) implements Encodable 
     }
 
     public static Submission read(ByteReader in) {
-        return new Submission(Slice.read(in), Admission.read(in));
+        return new Submission(Slice.read(in), Authenticator.read(in));
     }
 
     @Override

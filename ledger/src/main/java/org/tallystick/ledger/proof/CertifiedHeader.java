@@ -7,7 +7,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Proves one batch's header. The chain runs from it to the header that the certificate names, usually itself. */
 public record CertifiedHeader(List<BatchHeader> chain, QuorumProof certificate) implements Encodable {
@@ -29,7 +29,7 @@ public record CertifiedHeader(List<BatchHeader> chain, QuorumProof certificate) 
 
     /** The number of the last recovery before its certificate was made, or 0. */
     public long recovery() {
-        return Succession.recoveryOf(certificate.leaf().view());
+        return LeaderSchedule.recoveryOf(certificate.leaf().view());
     }
 
     /** True if it is later in the log. A batch from before a recovery may be higher, if that recovery gave it up. */

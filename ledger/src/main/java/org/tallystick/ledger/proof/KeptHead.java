@@ -4,7 +4,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * The last batch of one partition that a recovery kept. It is a member's word and proves nothing, so a client believes it only
@@ -16,7 +16,7 @@ import org.tallystick.ledger.roster.Succession;
 public record KeptHead(int recovery, long height, Digest batchHash) implements Encodable {
     /** True for a leaf from before the recovery that is surely neither this batch nor an ancestor of it. */
     public boolean givesUp(Leaf leaf) {
-        return Succession.recoveryOf(leaf.view()) < recovery
+        return LeaderSchedule.recoveryOf(leaf.view()) < recovery
                 && (leaf.height() > height
                         || (leaf.height() == height && !leaf.batchHash().equals(batchHash)));
     }

@@ -10,10 +10,10 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.roster.Roster;
 
 /** What a receipt or an export begins with: the proof of its topic and its group, and of the keys that it rests on. */
-public record Provenance(Setting setting, PlacementProof proof) implements Encodable {
+public record Provenance(RosterProof setting, PlacementProof proof) implements Encodable {
     /** For a file about that partition, which the proof must cover. */
     public static Provenance of(Roster roster, PlacementProof proof, int partition) {
-        return new Provenance(Setting.of(roster, proof.placement().groupOf(partition)), proof);
+        return new Provenance(RosterProof.of(roster, proof.placement().groupOf(partition)), proof);
     }
 
     public Placement placement() {
@@ -50,7 +50,7 @@ public record Provenance(Setting setting, PlacementProof proof) implements Encod
     }
 
     public static Provenance read(ByteReader in) {
-        return new Provenance(Setting.read(in), PlacementProof.read(in));
+        return new Provenance(RosterProof.read(in), PlacementProof.read(in));
     }
 
     @Override

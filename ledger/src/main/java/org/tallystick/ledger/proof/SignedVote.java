@@ -5,13 +5,13 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
 /** One member's vote on a bundle. The phase and the bundle are given by whatever holds it. */
-public record SignedVote(LeafSet leaves, Endorsement endorsement) implements Encodable {
+public record SignedVote(LeafSet leaves, StatementProof endorsement) implements Encodable {
     public int signer() {
         return endorsement.signer();
     }
 
     public static SignedVote read(ByteReader in) {
-        return new SignedVote(LeafSet.read(in), Endorsement.read(in));
+        return new SignedVote(LeafSet.read(in), StatementProof.read(in));
     }
 
     @Override

@@ -26,8 +26,8 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Tenure;
 
 /** Every check that stands between a member's word and the truth. Thread-safe. */
 public final class Verifier {
@@ -42,7 +42,7 @@ public final class Verifier {
     private final Hosts hosts;
     private final ProofCache cache;
     private final @Nullable Charter charter;
-    private final Signatures signatures;
+    private final SignatureChecks signatureChecks;
     private final boolean trustsRetiredKeys;
 
     public Verifier(Roster roster, ProofCache cache) {
@@ -55,7 +55,7 @@ public final class Verifier {
 
     private Verifier(
             Roster roster, ProofCache cache, Hosts hosts, @Nullable Charter charter, boolean trustsRetiredKeys) {
-        this.signatures = new Signatures(roster, cache, charter);
+        this.signatureChecks = new SignatureChecks(roster, cache, charter);
         this.trustsRetiredKeys = trustsRetiredKeys;
         this.hosts = hosts;
         this.charter = charter;
@@ -91,17 +91,17 @@ public final class Verifier {
     }
 
     /** Checks one of the proof's votes, whether or not they make a quorum. Returns its key, which may be a retired one. */
-    public Tenure verifyVote(int group, QuorumProof proof, int index) throws InvalidProofException {
+    public KeyPeriod verifyVote(int group, QuorumProof proof, int index) throws InvalidProofException {
         MerklePath path = proof.path();
         SignedVote vote = proof.votes().get(index);
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
         check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
-        return signatures.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
+        return signatureChecks.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
     }
 
     /** The member that brought this node key. A successor answers for none that its predecessor has kept. */
-    public String ownerOf(int group, Tenure key, int member) {
+    public String ownerOf(int group, KeyPeriod key, int member) {
         Charter added = charter != null && charter.number() == group ? charter : roster.charterOf(group);
         return key.from() == 0 && roster.epoch() > 0 && added != null
                 ? added.signersIn(roster).orElseThrow().get(member).name()
@@ -140,12 +140,12 @@ public final class Verifier {
         BatchHeader header = range.last().header();
         QuorumProof proof = range.certificate();
         checkSubject(header, range.last().hash(), proof);
-        BundleId bundle = signatures.checkVoters(header.group(), proof);
-        int missing = signatures.firstGroup(header.group()).maxFaulty();
+        BundleId bundle = signatureChecks.checkVoters(header.group(), proof);
+        int missing = signatureChecks.firstGroup(header.group()).maxFaulty();
         for (int i = 0; missing > 0; i++) {
             if (proof.votes().signer(i) != server) {
                 SignedVote vote = proof.votes().get(i);
-                if (!signatures
+                if (!signatureChecks
                         .verifyVote(header.group(), proof.phase(), bundle, vote, header.epoch())
                         .isCurrent()) {
                     verifyCertificate(header, range.last().hash(), proof);
@@ -270,13 +270,13 @@ public final class Verifier {
 
     private void verifyCertificate(BatchHeader header, Digest hash, QuorumProof proof) throws InvalidProofException {
         checkSubject(header, hash, proof);
-        Signatures.Age age = signatures.verifyQuorum(header.group(), proof, header.epoch());
+        SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
         check(age.through() >= header.epoch(), "a key that signed it was retired before the batch's epoch");
         // Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is
         // committed.
         boolean standsAlone = trustsRetiredKeys
                 || proof.votes().size() - age.retired()
-                        > signatures.firstGroup(header.group()).maxFaulty();
+                        > signatureChecks.firstGroup(header.group()).maxFaulty();
         Anchor anchor = proof.anchor();
         if (anchor != null) {
             (standsAlone ? trustingRetiredKeys() : this).verifyAnchor(anchor, header, proof.leaf());
@@ -322,7 +322,7 @@ public final class Verifier {
      * @return the last epoch in which none of the keys was retired
      */
     public int verifyQuorum(int group, QuorumProof proof, int likelyEpoch) throws InvalidProofException {
-        return signatures.verifyQuorum(group, proof, likelyEpoch).through();
+        return signatureChecks.verifyQuorum(group, proof, likelyEpoch).through();
     }
 
     public int verifyQuorum(int group, QuorumProof proof) throws InvalidProofException {
@@ -331,20 +331,20 @@ public final class Verifier {
 
     /** Only the node's present key counts. */
     public void verify(int group, WaitReport report) throws InvalidProofException {
-        if (!signatures.verifyWait(group, report).isCurrent()) {
+        if (!signatureChecks.verifyWait(group, report).isCurrent()) {
             throw InvalidProofException.outdated("a report is signed with a retired key");
         }
     }
 
     /** Returns the key that made it, which may be a retired one. */
-    public Tenure verifyEndorsement(int group, Encodable statement, Endorsement endorsement)
+    public KeyPeriod verifyEndorsement(int group, Encodable statement, StatementProof statementProof)
             throws InvalidProofException {
-        return signatures.verifyEndorsement(group, statement, endorsement, roster.epoch());
+        return signatureChecks.verifyEndorsement(group, statement, statementProof, roster.epoch());
     }
 
     /** Returns the key that made it, which may be a retired one. */
-    public Tenure verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
+    public KeyPeriod verifyEnvelope(int group, int signer, int size, Digest root, Signature signature)
             throws InvalidProofException {
-        return signatures.verifyEnvelope(group, signer, size, root, signature, roster.epoch());
+        return signatureChecks.verifyEnvelope(group, signer, size, root, signature, roster.epoch());
     }
 }

@@ -4,8 +4,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Roster;
 
@@ -34,7 +34,7 @@ public record WaitReport(int signer, long timeMillis, int waitMillis, Signature 
 
     private static byte[] message(
             Digest exchange, int keyEpoch, int group, int signer, long timeMillis, int waitMillis) {
-        return Purpose.WAIT.message(
+        return SignaturePurpose.WAIT.message(
                 exchange,
                 out -> out.u32(keyEpoch).u16(group).u8(signer).i64(timeMillis).u32(waitMillis));
     }

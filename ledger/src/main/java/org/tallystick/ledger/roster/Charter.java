@@ -8,8 +8,8 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 
 /**
  * A group that joins after the founding: its number and its nodes, signed as a whole by every member's authority. So no
@@ -27,7 +27,7 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** What each member signs. */
     public byte[] message(Digest exchange) {
-        return Purpose.CHARTER.message(exchange, this::writeTerms);
+        return SignaturePurpose.CHARTER.message(exchange, this::writeTerms);
     }
 
     public boolean isSignedByAllOf(Roster roster) {

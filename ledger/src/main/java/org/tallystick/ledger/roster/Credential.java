@@ -5,16 +5,16 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 
 /** A member's signed word that an app is its own and may use the exchange. */
 public record Credential(AppId app, Signature issuerSignature) implements Encodable {
     public static Credential issue(Digest exchange, SigningKey authority, AppId app) {
-        return new Credential(app, authority.sign(Purpose.CREDENTIAL.message(exchange, app)));
+        return new Credential(app, authority.sign(SignaturePurpose.CREDENTIAL.message(exchange, app)));
     }
 
     public boolean isValidIn(Roster roster) {
@@ -27,7 +27,7 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
         if (app.member() >= roster.members().size()) {
             return false;
         }
-        byte[] message = Purpose.CREDENTIAL.message(roster.exchange(), app);
+        byte[] message = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
         return roster.lineage().issuersIn(roster.lineage().epochAt(governanceHeight), app.member()).stream()
                 .anyMatch(key -> signatures.verifies(key, message, issuerSignature));
     }
@@ -37,7 +37,7 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
         if (app.member() >= roster.members().size()) {
             return null;
         }
-        byte[] message = Purpose.CREDENTIAL.message(roster.exchange(), app);
+        byte[] message = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
         return roster.lineage().authoritiesOf(app.member()).stream()
                 .filter(key -> key.verifies(message, issuerSignature))
                 .findFirst()

@@ -23,7 +23,7 @@ public final class Roster {
     private final Digest exchange;
     private final String name;
     private final int diskGib;
-    private final Lineage lineage;
+    private final SeatHistory seatHistory;
     private final List<Group> firstGroups;
     private final List<Charter> charters;
     private final List<Member> members;
@@ -35,7 +35,7 @@ public final class Roster {
     }
 
     private Roster(Digest exchange, String name, int diskGib, List<Member> members, List<Group> groups) {
-        this(exchange, name, diskGib, new Lineage(members, List.of()), groups, List.of());
+        this(exchange, name, diskGib, new SeatHistory(members, List.of()), groups, List.of());
         require(
                 diskGib == NO_DISK_STATED || (diskGib >= MIN_DISK_GIB && diskGib <= MAX_DISK_GIB),
                 "a node's disk must be from 8 GiB to 16,384 TiB");
@@ -46,7 +46,7 @@ public final class Roster {
                 "two members have the same name");
         groups.forEach(group -> require(group.size() == members.size(), "a group needs exactly one node per member"));
         require(
-                lineage.keysWith(groups).size() == members.size() * (1 + groups.size()),
+                seatHistory.keysWith(groups).size() == members.size() * (1 + groups.size()),
                 "a key appears twice in the roster");
     }
 
@@ -54,20 +54,20 @@ public final class Roster {
             Digest exchange,
             String name,
             int diskGib,
-            Lineage lineage,
+            SeatHistory seatHistory,
             List<Group> firstGroups,
             List<Charter> charters) {
         this.exchange = exchange;
         this.name = name;
         this.diskGib = diskGib;
-        this.lineage = lineage;
+        this.seatHistory = seatHistory;
         this.firstGroups = List.copyOf(firstGroups);
         this.charters = List.copyOf(charters);
-        members = lineage.membersIn(lineage.epoch());
-        groups = lineage.epoch() == 0
+        members = seatHistory.membersIn(seatHistory.epoch());
+        groups = seatHistory.epoch() == 0
                 ? this.firstGroups
                 : IntStream.range(0, firstGroups.size())
-                        .mapToObj(group -> lineage.amend(group, firstGroups.get(group)))
+                        .mapToObj(group -> seatHistory.amend(group, firstGroups.get(group)))
                         .toList();
     }
 
@@ -96,14 +96,16 @@ public final class Roster {
         List<Group> grown =
                 Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
         require(
-                new Lineage(lineage.founders(), List.of()).keysWith(grown).size()
+                new SeatHistory(seatHistory.founders(), List.of())
+                                .keysWith(grown)
+                                .size()
                         == members.size() * (1 + grown.size()),
                 "a key appears twice in the roster");
         return new Roster(
                 exchange,
                 name,
                 diskGib,
-                lineage,
+                seatHistory,
                 grown,
                 Stream.concat(charters.stream(), Stream.of(charter)).toList());
     }
@@ -114,29 +116,35 @@ public final class Roster {
      * @throws MalformedException if it is not the next, or brings back a key or a name
      */
     public Roster with(Amendment amendment) {
-        lineage.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
-        return new Roster(exchange, name, diskGib, lineage.with(amendment), firstGroups, charters);
+        seatHistory.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
+        return new Roster(exchange, name, diskGib, seatHistory.with(amendment), firstGroups, charters);
     }
 
     /** @throws MalformedException if the change would not be allowed in view of all the groups */
     public void requireNext(SeatChange change) {
-        lineage.requireNext(change, firstGroups);
+        seatHistory.requireNext(change, firstGroups);
     }
 
     /** All that either knows: the more groups, and the later epoch that comes with its proofs. It is this one, if that is all. */
     public Roster mergedWith(Roster other) {
-        boolean isLater =
-                other.epoch() > epoch() && other.lineage.amendments().stream().allMatch(next -> next.proof() != null);
+        boolean isLater = other.epoch() > epoch()
+                && other.seatHistory.amendments().stream().allMatch(next -> next.proof() != null);
         Roster larger = other.groups.size() > groups.size() ? other : this;
         return isLater || larger.groups.size() > groups.size()
                 ? new Roster(
-                        exchange, name, diskGib, isLater ? other.lineage : lineage, larger.firstGroups, larger.charters)
+                        exchange,
+                        name,
+                        diskGib,
+                        isLater ? other.seatHistory : seatHistory,
+                        larger.firstGroups,
+                        larger.charters)
                 : this;
     }
 
     /** As it was in that epoch, but with all the groups. */
     public Roster asOf(int epoch) {
-        var then = new Lineage(lineage.founders(), lineage.amendments().subList(0, epoch));
+        var then =
+                new SeatHistory(seatHistory.founders(), seatHistory.amendments().subList(0, epoch));
         return new Roster(exchange, name, diskGib, then, firstGroups, charters);
     }
 
@@ -144,7 +152,7 @@ public final class Roster {
     public Roster asFounded() {
         return charters.isEmpty() && epoch() == 0
                 ? this
-                : new Roster(exchange, name, diskGib, lineage.founders(), firstGroups.subList(0, foundingGroups()));
+                : new Roster(exchange, name, diskGib, seatHistory.founders(), firstGroups.subList(0, foundingGroups()));
     }
 
     /** The hash of the founding roster, which every signature names. */
@@ -163,11 +171,11 @@ public final class Roster {
 
     /** How many changes it has had. */
     public int epoch() {
-        return lineage.epoch();
+        return seatHistory.epoch();
     }
 
-    public Lineage lineage() {
-        return lineage;
+    public SeatHistory lineage() {
+        return seatHistory;
     }
 
     public List<Member> members() {
@@ -202,8 +210,8 @@ public final class Roster {
     }
 
     /** The keys that a node has had, newest first. */
-    public List<Tenure> tenures(int group, int member) {
-        return lineage.tenures(group, member, firstGroups.get(group).node(member));
+    public List<KeyPeriod> tenures(int group, int member) {
+        return seatHistory.tenures(group, member, firstGroups.get(group).node(member));
     }
 
     /** The epoch in which the node's present key came in. */
@@ -218,7 +226,9 @@ public final class Roster {
 
     /** Who held the seat when a batch with this governance height was logged. A successor answers for none of it. */
     public String memberNameAt(long governanceHeight, int member) {
-        return lineage.holderIn(lineage.epochAt(governanceHeight), member).name();
+        return seatHistory
+                .holderIn(seatHistory.epochAt(governanceHeight), member)
+                .name();
     }
 
     @Override

@@ -158,7 +158,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** A query gets this instead of its answer, or a subscription to one partition has ended. */
-    record Failed(long id, int partition, Problem problem) implements ToClient {
+    record Failed(long id, int partition, QueryError problem) implements ToClient {
         @Override
         public void write(ByteWriter out) {
             out.u8(10).i64(id).u32(partition).u8(problem.ordinal());
@@ -253,7 +253,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** The whole group is overloaded, so resending or moving will not help. It takes a quorum's reports to show that. */
-    record Crowded(List<WaitReport> reports) implements ToClient {
+    record Overloaded(List<WaitReport> reports) implements ToClient {
         @Override
         public void write(ByteWriter out) {
             out.u8(18).list(reports);
@@ -272,7 +272,7 @@ public sealed interface ToClient extends Encodable {
             case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
             case 9 ->
                 new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.optional(KeptHead::read));
-            case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(Problem.values()));
+            case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(QueryError.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));
             case 13 -> new Trimmed(in.i64(), CertifiedCheckpoint.read(in));
@@ -286,7 +286,7 @@ public sealed interface ToClient extends Encodable {
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new Expired(SequenceProof.read(in));
             case 17 -> new Leaving();
-            case 18 -> new Crowded(in.list(Group.MAX_SIZE, WaitReport::read));
+            case 18 -> new Overloaded(in.list(Group.MAX_SIZE, WaitReport::read));
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));
             default -> throw new MalformedException("unknown kind of answer");
         };

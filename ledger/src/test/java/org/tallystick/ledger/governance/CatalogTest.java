@@ -124,17 +124,18 @@ class CatalogTest {
 
     @Test
     void noTopicTakesAnIdOfTheNextRecovery() {
-        var topics = new Topics();
-        topics.setGroupCount(100);
-        for (int i = 0; i < Topics.IDS_PER_RECOVERY / CreateTopic.MAX_PARTITIONS; i++) {
-            topics.add(topics.place(new CreateTopic("wide-" + i, CreateTopic.MAX_PARTITIONS), "owner", 1)
+        var topicTable = new TopicTable();
+        topicTable.setGroupCount(100);
+        for (int i = 0; i < TopicTable.IDS_PER_RECOVERY / CreateTopic.MAX_PARTITIONS; i++) {
+            topicTable.add(topicTable
+                    .place(new CreateTopic("wide-" + i, CreateTopic.MAX_PARTITIONS), "owner", 1)
                     .orElseThrow());
         }
         var oneMore = new CreateTopic("one-more", 1);
 
-        assertThat(topics.place(oneMore, "owner", 1)).isEmpty();
-        topics.followRecovery(1);
-        assertThat(topics.place(oneMore, "owner", 1)).isPresent();
+        assertThat(topicTable.place(oneMore, "owner", 1)).isEmpty();
+        topicTable.followRecovery(1);
+        assertThat(topicTable.place(oneMore, "owner", 1)).isPresent();
     }
 
     @Test

@@ -61,7 +61,7 @@ class DecisionsTest {
     private long timeMillis;
 
     DecisionsTest() {
-        var access = new Access(Audience.of("customs", "port/cranes"), Audience.of("customs", "bank"));
+        var access = new Access(AppSet.of("customs", "port/cranes"), AppSet.of("customs", "bank"));
         log(CUSTOMS, new CreateTopic(OWN, 2, Retention.DEFAULT, false, 1, access));
         log(CUSTOMS, new CreateTopic(COMMON, 1));
     }
@@ -69,12 +69,12 @@ class DecisionsTest {
     @Test
     void whatCouldDestroyOrExposeTakesFiveApprovalsEvenFromTheOwner() {
         for (Change change : List.of(
-                new SetAccess(OWN, Right.READ, Audience.of("customs", "bank", "line/app")),
-                new SetAccess(OWN, Right.PUBLISH, Audience.of("port")),
-                new SetAccess(OWN, Right.READ, Audience.EVERYONE),
+                new SetAccess(OWN, Right.READ, AppSet.of("customs", "bank", "line/app")),
+                new SetAccess(OWN, Right.PUBLISH, AppSet.of("port")),
+                new SetAccess(OWN, Right.READ, AppSet.EVERYONE),
                 new SetRetention(OWN, new Retention(Retention.UNLIMITED, Limits.MIB)),
                 new SetRetention(OWN, new Retention(1000, Limits.MIB)),
-                new SetAccess(COMMON, Right.PUBLISH, Audience.of("customs")),
+                new SetAccess(COMMON, Right.PUBLISH, AppSet.of("customs")),
                 new SetRetention(COMMON, Retention.FOREVER),
                 new SetLimit(Limit.TOPICS, "customs", 9_999),
                 new DeleteTopic(OWN))) {
@@ -91,10 +91,10 @@ class DecisionsTest {
     @Test
     void aMembersOwnAffairsNeedItAloneAndNoOtherMemberWillDo() {
         for (Change change : List.of(
-                new SetAccess(OWN, Right.PUBLISH, Audience.of("customs/desk", "port/cranes")),
+                new SetAccess(OWN, Right.PUBLISH, AppSet.of("customs/desk", "port/cranes")),
                 new SetRetention(OWN, Retention.FOREVER),
                 new SetAppRate("customs", "desk", Limits.MIB),
-                new SetCreators("customs", Audience.NOBODY),
+                new SetCreators("customs", AppSet.NOBODY),
                 new Revoke("customs", "desk", null),
                 new CreateTopic("customs.more", 1))) {
             Motion motion = propose(PORT, change);
@@ -122,28 +122,28 @@ class DecisionsTest {
         Digest digest = motion.digest();
         for (int member = 0; member < 9; member++) {
             SigningKey real = authorities.get(member % NAMES.size());
-            for (Vote forged : List.of(
-                    Vote.sign(roster.exchange(), authorities.get(PORT), digest, member, true),
-                    Vote.sign(roster.exchange(), appKeys.signing(), digest, member, true),
-                    Vote.sign(digest, real, digest, member, true),
-                    new Vote(
+            for (MotionVote forged : List.of(
+                    MotionVote.sign(roster.exchange(), authorities.get(PORT), digest, member, true),
+                    MotionVote.sign(roster.exchange(), appKeys.signing(), digest, member, true),
+                    MotionVote.sign(digest, real, digest, member, true),
+                    new MotionVote(
                             digest,
                             member,
                             true,
-                            Vote.sign(roster.exchange(), real, harmless.digest(), member, true)
+                            MotionVote.sign(roster.exchange(), real, harmless.digest(), member, true)
                                     .signature()),
-                    new Vote(
+                    new MotionVote(
                             digest,
                             member,
                             true,
-                            Vote.sign(roster.exchange(), real, digest, member, false)
+                            MotionVote.sign(roster.exchange(), real, digest, member, false)
                                     .signature()))) {
                 assertThat(log(member % NAMES.size(), forged)).hasSize(1);
             }
         }
         assertThat(log(
                         PORT,
-                        Propose.sign(
+                        OpenMotion.sign(
                                 roster.exchange(),
                                 authorities.get(PORT),
                                 motionOf(CUSTOMS, new Revoke("customs", "desk", null)))))
@@ -156,10 +156,10 @@ class DecisionsTest {
 
     @Test
     void neitherAProposalNorAWithdrawnApprovalCanBeReplayed() {
-        Motion first = propose(CUSTOMS, new SetCreators("customs", Audience.of("customs")));
-        propose(CUSTOMS, new SetCreators("customs", Audience.NOBODY));
-        log(PORT, Propose.sign(roster.exchange(), authorities.get(CUSTOMS), first));
-        assertThat(catalog.rules().creatorsOf("customs")).isEqualTo(Audience.NOBODY);
+        Motion first = propose(CUSTOMS, new SetCreators("customs", AppSet.of("customs")));
+        propose(CUSTOMS, new SetCreators("customs", AppSet.NOBODY));
+        log(PORT, OpenMotion.sign(roster.exchange(), authorities.get(CUSTOMS), first));
+        assertThat(catalog.rules().creatorsOf("customs")).isEqualTo(AppSet.NOBODY);
 
         Motion motion = propose(PORT, new DeleteTopic(OWN));
         approve(motion, 2, 3, 4);
@@ -199,7 +199,7 @@ class DecisionsTest {
 
     @Test
     void aDeletedNameIsNeverUsedAgainEvenIfAllAgree() {
-        approve(propose(CUSTOMS, new DeleteTopic(OWN), new SetAccess(OWN, Right.READ, Audience.EVERYONE)), 1, 2, 3, 4);
+        approve(propose(CUSTOMS, new DeleteTopic(OWN), new SetAccess(OWN, Right.READ, AppSet.EVERYONE)), 1, 2, 3, 4);
         assertThat(log(CUSTOMS, new CreateTopic(OWN, 2)))
                 .singleElement()
                 .asString()
@@ -238,7 +238,7 @@ class DecisionsTest {
         log(PORT, new CreateTopic("port.inbox", 1, Retention.DEFAULT, false, 1, Access.OPEN));
         log(PORT, new CreateTopic("portal.common", 1));
 
-        var closed = new Access(Audience.of("port"), Audience.EVERYONE);
+        var closed = new Access(AppSet.of("port"), AppSet.EVERYONE);
         assertThat(List.of("port.by-app", "port.by-proposal", "port.inbox", "portal.common"))
                 .map(name -> catalog.topic(name).orElseThrow().access())
                 .containsExactly(closed, closed, Access.OPEN, Access.OPEN);
@@ -286,7 +286,7 @@ class DecisionsTest {
         assertThat(stateOf(propose(CUSTOMS, new SetRetention(OWN, Retention.FOREVER))))
                 .isEqualTo(State.OPEN);
 
-        propose(CUSTOMS, new SetCreators("customs", Audience.of("customs/ops")));
+        propose(CUSTOMS, new SetCreators("customs", AppSet.of("customs/ops")));
         assertThat(log(CUSTOMS, new CreateTopic("customs.b", 1)))
                 .singleElement()
                 .asString()
@@ -309,12 +309,12 @@ class DecisionsTest {
 
     @Test
     void noDamagedRecordStopsTheReplayOrHasAnEffect() {
-        byte[] good = Propose.sign(
+        byte[] good = OpenMotion.sign(
                         roster.exchange(),
                         authorities.get(CUSTOMS),
                         motionOf(
                                 CUSTOMS,
-                                new SetAccess(OWN, Right.READ, Audience.NOBODY),
+                                new SetAccess(OWN, Right.READ, AppSet.NOBODY),
                                 new Revoke(
                                         "customs", "desk", appKeys.publicKeys().signing())))
                 .encode();
@@ -330,15 +330,15 @@ class DecisionsTest {
 
     @Test
     void shortProposalsAboutALongListDoNotEachKeepACopyOfIt() {
-        var many = Audience.of(IntStream.range(0, Audience.MAX_ENTRIES)
+        var many = AppSet.of(IntStream.range(0, AppSet.MAX_ENTRIES)
                 .mapToObj(i -> "port/" + "a".repeat(240) + i)
                 .toList());
         log(PORT, new CreateTopic("t", 1, Retention.DEFAULT, false, 1, new Access(many, many)));
         for (int i = 0; i < 100; i++) {
             propose(
                     PORT,
-                    new SetAccess("t", Right.READ, Audience.NOBODY),
-                    new SetAccess("t", Right.PUBLISH, Audience.NOBODY));
+                    new SetAccess("t", Right.READ, AppSet.NOBODY),
+                    new SetAccess("t", Right.PUBLISH, AppSet.NOBODY));
         }
 
         Set<String> kept = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -354,17 +354,16 @@ class DecisionsTest {
             List<String> entries = all.stream()
                     .filter(entry -> (chosen >> all.indexOf(entry) & 1) == 1)
                     .toList();
-            var audience = Audience.of(entries);
+            var appSet = AppSet.of(entries);
             for (String member : List.of("por", "port", "port-x", "port.north")) {
-                assertThat(Audience.of(member).isWithin(audience)).isEqualTo(entries.contains(member));
+                assertThat(AppSet.of(member).isWithin(appSet)).isEqualTo(entries.contains(member));
                 for (String app : List.of("a", "ab", "ta")) {
                     boolean isListed = entries.contains(member) || entries.contains(member + "/" + app);
-                    assertThat(audience.includes(member, app)).isEqualTo(isListed);
-                    assertThat(Audience.of(member + "/" + app).isWithin(audience))
-                            .isEqualTo(isListed);
+                    assertThat(appSet.includes(member, app)).isEqualTo(isListed);
+                    assertThat(AppSet.of(member + "/" + app).isWithin(appSet)).isEqualTo(isListed);
                 }
             }
-            assertThat(Audience.EVERYONE.isWithin(audience)).isFalse();
+            assertThat(AppSet.EVERYONE.isWithin(appSet)).isFalse();
         }
     }
 
@@ -397,7 +396,7 @@ class DecisionsTest {
 
     private Motion propose(int proposer, Change... changes) {
         Motion motion = motionOf(proposer, changes);
-        assertThat(log(proposer, Propose.sign(roster.exchange(), authorities.get(proposer), motion)))
+        assertThat(log(proposer, OpenMotion.sign(roster.exchange(), authorities.get(proposer), motion)))
                 .isEmpty();
         return motion;
     }
@@ -405,13 +404,15 @@ class DecisionsTest {
     private void approve(Motion motion, int... members) {
         IntStream.of(members)
                 .forEach(member -> log(
-                        PORT, Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true)));
+                        PORT,
+                        MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true)));
     }
 
     private void reject(Motion motion, int... members) {
         IntStream.of(members)
                 .forEach(member -> log(
-                        PORT, Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, false)));
+                        PORT,
+                        MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, false)));
     }
 
     private State stateOf(Motion motion) {

@@ -144,13 +144,13 @@ class GovernanceSharesTest {
     @Test
     void theFoundingLimitsOfAllMembersTogetherFitTheStatedDisk() {
         for (int diskGib : List.of(Roster.MIN_DISK_GIB, 100, 32 * 1024, Roster.MAX_DISK_GIB)) {
-            Rules rules = new Catalog(found(diskGib)).rules();
-            long share = rules.limit(Limit.RETAINED_BYTES, BANKS_NAME);
+            AgreedLimits agreedLimits = new Catalog(found(diskGib)).rules();
+            long share = agreedLimits.limit(Limit.RETAINED_BYTES, BANKS_NAME);
 
             assertThat((double) MEMBERS * share / ((long) diskGib << 30)).isBetween(0.24, 0.5);
-            assertThat(MEMBERS * rules.limit(Limit.PARTITIONS, BANKS_NAME))
+            assertThat(MEMBERS * agreedLimits.limit(Limit.PARTITIONS, BANKS_NAME))
                     .isBetween(6_000L * MEMBERS, (long) Catalog.MAX_PARTITIONS_PER_GROUP);
-            assertThat(rules.limit(Limit.MEMBER_RATE, BANKS_NAME)).isBetween(32L * Limits.MIB, share / 8);
+            assertThat(agreedLimits.limit(Limit.MEMBER_RATE, BANKS_NAME)).isBetween(32L * Limits.MIB, share / 8);
         }
     }
 
@@ -169,15 +169,15 @@ class GovernanceSharesTest {
         return total;
     }
 
-    private Propose proposal(List<Change> changes) {
-        return Propose.sign(
+    private OpenMotion proposal(List<Change> changes) {
+        return OpenMotion.sign(
                 roster.exchange(),
                 authorities.get(BANK),
                 new Motion(BANK, random.nextLong(), Retention.UNLIMITED, "", changes));
     }
 
     private Motion propose(Change change) {
-        Propose signed = proposal(List.of(change));
+        OpenMotion signed = proposal(List.of(change));
         carry(signed);
         return signed.motion();
     }
@@ -185,8 +185,8 @@ class GovernanceSharesTest {
     private void enact(Change change) {
         Motion motion = propose(change);
         IntStream.range(0, BANK)
-                .forEach(member ->
-                        carry(Vote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true)));
+                .forEach(member -> carry(
+                        MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true)));
     }
 
     private void carry(Encodable command) {

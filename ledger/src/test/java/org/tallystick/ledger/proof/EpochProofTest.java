@@ -18,7 +18,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
-import org.tallystick.ledger.governance.Vote;
+import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -151,8 +151,8 @@ class EpochProofTest {
         return new Enactment(
                 motion,
                 approvers.stream()
-                        .map(member ->
-                                Vote.sign(founding.exchange(), authorities.get(member), motion.digest(), member, true))
+                        .map(member -> MotionVote.sign(
+                                founding.exchange(), authorities.get(member), motion.digest(), member, true))
                         .toList());
     }
 
@@ -187,11 +187,11 @@ class EpochProofTest {
         var bundle = new Bundle(List.of(Leaf.of(0, batch)));
         Digest root = MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL));
         List<SignedVote> votes = signers.stream()
-                .map(signer -> new Endorsement(
+                .map(signer -> new StatementProof(
                         signer,
                         new MerklePath(0, 1, List.of()),
-                        nodes.get(signer).signing().sign(Endorsement.message(roster, 0, signer, 1, root))))
-                .map(endorsement -> new SignedVote(LeafSet.ALL, endorsement))
+                        nodes.get(signer).signing().sign(StatementProof.message(roster, 0, signer, 1, root))))
+                .map(statementProof -> new SignedVote(LeafSet.ALL, statementProof))
                 .toList();
         return new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes);
     }

@@ -228,8 +228,8 @@ class VerifierTest {
         var votes = new ArrayList<SignedVote>();
         for (int signer : signers) {
             Signature signature =
-                    nodes.get(signer).signing().sign(Endorsement.message(signedFor, 0, signer, 2, envelope.root()));
-            votes.add(new SignedVote(leaves, new Endorsement(signer, envelope.path(1), signature)));
+                    nodes.get(signer).signing().sign(StatementProof.message(signedFor, 0, signer, 2, envelope.root()));
+            votes.add(new SignedVote(leaves, new StatementProof(signer, envelope.path(1), signature)));
         }
         return new QuorumProof(phase, bundle.leaf(1), bundle.pathOf(1), votes);
     }

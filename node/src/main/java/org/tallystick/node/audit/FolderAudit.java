@@ -25,7 +25,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.storage.FolderView;
+import org.tallystick.storage.ReadOnlyStore;
 import org.tallystick.storage.StorageException;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.RosterFile;
@@ -60,7 +60,7 @@ public final class FolderAudit {
      */
     public static Optional<String> run(Path folder, Roster roster, Path scratch, AuditReport report)
             throws IOException {
-        try (var view = new FolderView(folder, roster, scratch, note -> report.onProblem(findingIn(note)))) {
+        try (var view = new ReadOnlyStore(folder, roster, scratch, note -> report.onProblem(findingIn(note)))) {
             var audit = new FolderAudit(view.history(), withChangesIn(folder, roster, report), report);
             audit.checkAll(view.seat().groupId(), view.partitions());
             return Optional.of(audit.roster.memberName(view.seat().member()) + " in group "

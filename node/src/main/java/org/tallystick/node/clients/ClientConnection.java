@@ -14,10 +14,10 @@ import org.tallystick.serving.Session;
 import org.tallystick.serving.Shard;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Frame;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
+import org.tallystick.transport.WireFrame;
 
 /** Joins one app's connection to its session. Runs on the connection's loop. */
 final class ClientConnection implements ConnectionHandler {
@@ -30,24 +30,24 @@ final class ClientConnection implements ConnectionHandler {
     private final Session session;
     private final Consumer<ToNode> requests;
     /** The share that it counts against, if any. */
-    private ConnectionShares.@Nullable Kind counted;
+    private ConnectionQuotas.@Nullable Kind counted;
 
     private @Nullable Future<?> closing;
 
     ClientConnection(ClientPort port, Connection connection, Shard shard) {
         this.port = port;
         this.connection = connection;
-        app = ((Peer.App) connection.peer()).credential().app();
+        app = ((RemoteIdentity.App) connection.peer()).credential().app();
         var link = new Link(port, connection, app, () -> count(true));
         session = shard.open(app, link);
-        requests = port.wiring.fromClient(app, this::serve, link.network);
+        requests = port.interceptors.fromClient(app, this::serve, link.network);
         count(session.isRevoked());
     }
 
     /** Handshakes that end together may all have passed the port's check, so it is only here that a share is taken. */
     private void count(boolean isRevoked) {
         release();
-        ConnectionShares.Kind kind = ConnectionShares.Kind.of(app, isRevoked);
+        ConnectionQuotas.Kind kind = ConnectionQuotas.Kind.of(app, isRevoked);
         if (!port.shares.tryTake(app, kind)) {
             connection.loop().execute(connection::close);
             return;
@@ -108,14 +108,14 @@ final class ClientConnection implements ConnectionHandler {
             this.connection = connection;
             this.app = app;
             network = message -> port.bytesSent.add(connection.sendAndMeasure(message));
-            wired = port.wiring.toClient(app, network);
+            wired = port.interceptors.toClient(app, network);
         }
 
         @Override
         public void send(Reply reply) {
             if (wired.equals(network) && reply.isWorthSharing()) {
                 // With nothing in between, the bytes that other subscribers got will do.
-                write(Frame.wrapping(reply.bytes()));
+                write(WireFrame.wrapping(reply.bytes()));
             } else {
                 wired.accept(reply.message());
             }
@@ -146,9 +146,9 @@ final class ClientConnection implements ConnectionHandler {
             connection.close();
         }
 
-        private void write(Frame frame) {
-            if (connection.send(frame)) {
-                port.bytesSent.add(frame.sizeBytes());
+        private void write(WireFrame wireFrame) {
+            if (connection.send(wireFrame)) {
+                port.bytesSent.add(wireFrame.sizeBytes());
             }
         }
     }

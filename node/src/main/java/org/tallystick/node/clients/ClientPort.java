@@ -9,19 +9,19 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.node.Wiring;
-import org.tallystick.node.work.Refusals;
+import org.tallystick.node.Interceptors;
+import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.Listener;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Loop;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
@@ -32,26 +32,31 @@ public final class ClientPort implements Acceptor {
     private static final LinkLimits LIMITS =
             new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
 
-    final Wiring wiring;
-    final ConnectionShares shares;
-    final Refusals dropped;
+    final Interceptors interceptors;
+    final ConnectionQuotas shares;
+    final RejectedConnections dropped;
     final LongAdder bytesSent;
     final LongAdder bytesReceived;
     private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
-    private final Refusals refusals;
+    private final RejectedConnections rejectedConnections;
 
     /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
     public ClientPort(
-            Seat seat, int maxClients, Transport transport, Serving serving, Wiring wiring, Statistics statistics) {
-        this.maxConnections = maxClients + ConnectionShares.reserved(seat.size());
-        this.shares = new ConnectionShares(seat, maxClients, statistics);
+            Seat seat,
+            int maxClients,
+            Transport transport,
+            Serving serving,
+            Interceptors interceptors,
+            Statistics statistics) {
+        this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
+        this.shares = new ConnectionQuotas(seat, maxClients, statistics);
         this.transport = transport;
         this.serving = serving;
-        this.wiring = wiring;
-        refusals = new Refusals(statistics.counter("clients.connections-refused"));
-        dropped = new Refusals(statistics.counter("clients.connections-dropped"));
+        this.interceptors = interceptors;
+        rejectedConnections = new RejectedConnections(statistics.counter("clients.connections-refused"));
+        dropped = new RejectedConnections(statistics.counter("clients.connections-dropped"));
         bytesSent = statistics.counter("clients.bytes-sent");
         bytesReceived = statistics.counter("clients.bytes-received");
     }
@@ -63,22 +68,22 @@ public final class ClientPort implements Acceptor {
     }
 
     /** @param handshakes threads that serve nobody, so that a crowd of newcomers does not hold up those who are here */
-    public Listener listen(Transport handshakes, InetSocketAddress address, Identity self) throws IOException {
+    public Listener listen(Transport handshakes, InetSocketAddress address, LocalIdentity self) throws IOException {
         return handshakes.listen(address, self, LIMITS, maxConnections, this);
     }
 
     @Override
-    public Loop loopFor(Peer peer, int lane, Loop present) {
+    public Loop loopFor(RemoteIdentity remoteIdentity, int lane, Loop present) {
         return transport.nextLoop();
     }
 
     @Override
-    public void check(Peer peer, int lane) throws TransportException {
-        if (!(peer instanceof Peer.App app)) {
+    public void check(RemoteIdentity remoteIdentity, int lane) throws TransportException {
+        if (!(remoteIdentity instanceof RemoteIdentity.App app)) {
             throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
         }
         AppId id = app.credential().app();
-        String objection = shares.objectionTo(id, ConnectionShares.Kind.of(id, serving.isRevoked(id)));
+        String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
         if (objection != null) {
             throw new TransportException(Reason.OVERLOADED, objection);
         }
@@ -92,7 +97,7 @@ public final class ClientPort implements Acceptor {
 
     @Override
     public void onRefused(String remoteAddress, TransportException cause) {
-        refusals.record("Refused a client at " + remoteAddress, cause);
+        rejectedConnections.record("Refused a client at " + remoteAddress, cause);
     }
 
     private record LoopAsShardThread(Loop loop) implements ShardThread {

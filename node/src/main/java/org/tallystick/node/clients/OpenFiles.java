@@ -26,7 +26,7 @@ public final class OpenFiles {
     /** How many files a node may need before it has any client. */
     public static long besidesClients(int members) {
         return RESERVED
-                + ConnectionShares.reserved(members)
+                + ConnectionQuotas.reserved(members)
                 + 2L * InboundPeers.maxConnections(members)
                 + 2L * Listener.SPARE_SOCKETS;
     }

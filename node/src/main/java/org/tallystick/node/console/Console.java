@@ -17,13 +17,13 @@ import java.util.regex.Pattern;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
-import org.tallystick.ledger.evidence.Case;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
-import org.tallystick.node.http.Routes;
-import org.tallystick.node.monitor.Vitals;
-import org.tallystick.node.work.Inbox;
+import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 import org.tallystick.transport.config.RosterFile;
@@ -45,10 +45,10 @@ public final class Console {
     public record Sources(
             Supplier<Roster> roster,
             History history,
-            Supplier<List<Case>> evidence,
-            Inbox replica,
-            Vitals vitals,
-            Pulse pulse,
+            Supplier<List<ProvenOffence>> evidence,
+            ReplicaInbox replica,
+            HealthSampler vitals,
+            TrafficHistory pulse,
             Statistics statistics,
             Serving serving) {}
 
@@ -59,20 +59,21 @@ public final class Console {
 
     private final Seat seat;
     private final Sources sources;
-    private final LeaderWatch leaders;
-    private final Governance governance;
-    private final Chains chains;
+    private final LeaderCache leaders;
+    private final GovernanceView governanceView;
+    private final ChainPages chainPages;
 
-    public Console(Seat seat, Disclosure disclosure, Sources sources) {
+    public Console(Seat seat, ConsoleAccess consoleAccess, Sources sources) {
         this.seat = seat;
         this.sources = sources;
-        leaders = new LeaderWatch(sources.replica);
-        governance = new Governance(seat, sources.history);
-        chains = new Chains(sources.history, sources.roster, disclosure);
+        leaders = new LeaderCache(sources.replica);
+        governanceView = new GovernanceView(seat, sources.history);
+        chainPages = new ChainPages(sources.history, sources.roster, consoleAccess);
     }
 
-    public void addTo(Routes routes) {
-        routes.getLocally(
+    public void addTo(HttpRoutes httpRoutes) {
+        httpRoutes
+                .getLocally(
                         "/",
                         uri -> file(
                                 uri.getPath().equals("/")
@@ -80,7 +81,7 @@ public final class Console {
                                         : uri.getPath().substring(1)))
                 .getLocally("/roster.json", _ -> json(new RosterFile(sources.roster.get(), List.of()).toJson()))
                 .getLocally("/console/overview", this::overview)
-                .getLocally("/console/governance", _ -> fromStore(() -> json(governance.summary())))
+                .getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
                 .getLocally("/console/chain", uri -> fromStore(() -> chain(uri)))
                 .getLocally("/console/evidence", _ -> cases())
                 .getLocally(EVIDENCE, uri -> caseFile(uri.getPath().substring(EVIDENCE.length())));
@@ -89,7 +90,8 @@ public final class Console {
     private Response overview(URI uri) {
         var counters = new TreeMap<>(sources.statistics.snapshot());
         counters.putAll(sources.serving.counters());
-        List<Pulse.Second> seconds = sources.pulse.since(number(uri, "since").orElse(0L));
+        List<TrafficHistory.Second> seconds =
+                sources.pulse.since(number(uri, "since").orElse(0L));
         int cases = sources.evidence.get().size();
         return json(
                 Overview.of(seat, sources.roster.get(), sources.vitals, cases, leaders.latest(), seconds, counters));
@@ -104,13 +106,13 @@ public final class Console {
         if (sources.vitals.status().standing() == Standing.CATCHING_UP) {
             return Response.text(503, "This node is catching up, and may not know the latest access rules yet.");
         }
-        if (!governance.mayRead(partition.get())) {
+        if (!governanceView.mayRead(partition.get())) {
             return Response.text(
                     403,
                     "The console may not read this partition. It reads only topics whose readers include "
-                            + sources.roster.get().memberName(seat.member()) + "/" + Governance.APP + ".");
+                            + sources.roster.get().memberName(seat.member()) + "/" + GovernanceView.APP + ".");
         }
-        return json(chains.upTo(partition.get(), number(uri, "upTo").orElse(Long.MAX_VALUE)));
+        return json(chainPages.upTo(partition.get(), number(uri, "upTo").orElse(Long.MAX_VALUE)));
     }
 
     private Response cases() {

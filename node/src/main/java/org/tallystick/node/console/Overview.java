@@ -8,7 +8,7 @@ import org.tallystick.consensus.Leadership;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.node.monitor.Vitals;
+import org.tallystick.node.monitor.HealthSampler;
 
 /** What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders. */
 record Overview(
@@ -26,7 +26,7 @@ record Overview(
         int cases,
         List<Peer> members,
         Leadership leadership,
-        List<Pulse.Second> seconds,
+        List<TrafficHistory.Second> seconds,
         Map<String, Long> counters) {
 
     /** @param offences its forged or malformed messages to this node, and its rival proposals */
@@ -42,12 +42,12 @@ record Overview(
     static Overview of(
             Seat seat,
             Roster roster,
-            Vitals vitals,
+            HealthSampler healthSampler,
             int cases,
             Leadership leadership,
-            List<Pulse.Second> seconds,
+            List<TrafficHistory.Second> seconds,
             Map<String, Long> counters) {
-        ReplicaStatus status = vitals.status();
+        ReplicaStatus status = healthSampler.status();
         List<Peer> members = IntStream.range(0, seat.size())
                 .mapToObj(member -> new Peer(
                         roster.memberName(member),
@@ -68,8 +68,8 @@ record Overview(
                 seat.member(),
                 seat.quorum(),
                 System.currentTimeMillis(),
-                vitals.whyNotReady().orElse(null),
-                vitals.whyHalted().orElse(null),
+                healthSampler.whyNotReady().orElse(null),
+                healthSampler.whyHalted().orElse(null),
                 status.governanceHeight(),
                 cases,
                 members,

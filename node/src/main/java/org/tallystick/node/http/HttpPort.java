@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.work.Threads;
-import org.tallystick.node.work.Warnings;
+import org.tallystick.node.work.ThrottledWarning;
 
 /**
  * Answers GET and HEAD. It shares no thread with peers or clients, and nothing that happens to it stops the node: a
@@ -46,8 +46,8 @@ public final class HttpPort implements AutoCloseable {
             "sun.net.httpserver.clockTick", 1000);
 
     private final Address address;
-    private final Routes routes;
-    private final Warnings failures = new Warnings();
+    private final HttpRoutes httpRoutes;
+    private final ThrottledWarning failures = new ThrottledWarning();
     private final ScheduledExecutorService opener = Threads.timer("http-open", 1);
 
     /** One thread for each request under way. When all are taken, the server hangs up. */
@@ -62,9 +62,9 @@ public final class HttpPort implements AutoCloseable {
     private volatile @Nullable HttpServer server;
     private boolean hasComplained;
 
-    public HttpPort(Address address, Routes routes) {
+    public HttpPort(Address address, HttpRoutes httpRoutes) {
         this.address = address;
-        this.routes = routes;
+        this.httpRoutes = httpRoutes;
     }
 
     /** Returns at once. If the port is taken, it says so and keeps trying. */
@@ -138,7 +138,7 @@ public final class HttpPort implements AutoCloseable {
             boolean isLocal = Caller.isLocal(
                     exchange.getRemoteAddress().getAddress(),
                     exchange.getRequestHeaders().get("Host"));
-            return routes.answer(exchange.getRequestURI(), isLocal);
+            return httpRoutes.answer(exchange.getRequestURI(), isLocal);
         } catch (RuntimeException e) {
             failures.warn("Answering an HTTP request failed, which is a bug. Messages are not affected.", e);
             return Response.text(500, "That failed. The node's log says why.");

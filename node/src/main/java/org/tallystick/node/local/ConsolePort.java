@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
-import org.tallystick.node.console.Disclosure;
+import org.tallystick.node.console.ConsoleAccess;
 
 /**
  * One fixed address for the consoles of a local exchange. It passes each connection to a node that answers, so
@@ -39,7 +39,7 @@ public final class ConsolePort implements AutoCloseable {
     public static ConsolePort open(ExchangeFolder folder, int wantedPort) throws IOException {
         List<Address> nodes = IntStream.range(0, folder.size())
                 .mapToObj(member -> NodeConfig.read(folder.configFile(member)))
-                .filter(config -> config.console() != Disclosure.OFF)
+                .filter(config -> config.console() != ConsoleAccess.OFF)
                 .flatMap(config -> Stream.ofNullable(config.httpListen()))
                 .toList();
         var port = new ConsolePort(listen(wantedPort), nodes);

@@ -11,7 +11,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.transport.config.ClientProfile;
 import org.tallystick.transport.config.ConfigException;
 import org.tallystick.transport.config.IssuedCredentials;
@@ -145,6 +145,6 @@ public final class Founding {
                         .put("data", JsonFile.relative(file, exchange.dataFolder(member, group)))
                         .put("httpListen", FreePorts.next().toString())
                         .put("console", "messages")
-                        .put("diskMibPerSecond", Math.max(1, Keeping.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine)));
+                        .put("diskMibPerSecond", Math.max(1, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine)));
     }
 }

@@ -28,10 +28,10 @@ public final class LocalExchange implements AutoCloseable {
     private final StatusProbe probe;
 
     /** Starts nothing: call {@link #startAll}, or start the {@link #node}s that belong on this machine. */
-    public LocalExchange(ExchangeFolder folder, Launch launch) {
+    public LocalExchange(ExchangeFolder folder, LaunchOptions launchOptions) {
         this.folder = folder;
         nodes = IntStream.range(0, folder.nodeCount())
-                .mapToObj(node -> new LocalNode(folder, folder.memberOf(node), folder.groupOf(node), launch))
+                .mapToObj(node -> new LocalNode(folder, folder.memberOf(node), folder.groupOf(node), launchOptions))
                 .toList();
         probe = new StatusProbe(ClientProfile.read(folder.profileFile()));
     }
@@ -40,7 +40,7 @@ public final class LocalExchange implements AutoCloseable {
     public static LocalExchange start(Path folder, int members) {
         ExchangeFolder files =
                 ExchangeFolder.exists(folder) ? ExchangeFolder.open(folder) : Founding.onLoopback(folder, members);
-        var exchange = new LocalExchange(files, Launch.standard());
+        var exchange = new LocalExchange(files, LaunchOptions.standard());
         try {
             exchange.startAll();
             return exchange;

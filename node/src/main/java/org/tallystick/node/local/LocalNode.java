@@ -25,15 +25,15 @@ public final class LocalNode {
     private final int member;
     private final int group;
     private final List<String> unexpectedExits = new ArrayList<>();
-    private Launch launch;
-    private @Nullable TiedProcess running;
-    private @Nullable TiedProcess asked;
+    private LaunchOptions launchOptions;
+    private @Nullable ChildProcess running;
+    private @Nullable ChildProcess asked;
 
-    LocalNode(ExchangeFolder folder, int member, int group, Launch launch) {
+    LocalNode(ExchangeFolder folder, int member, int group, LaunchOptions launchOptions) {
         this.group = group;
         this.folder = folder;
         this.member = member;
-        this.launch = launch;
+        this.launchOptions = launchOptions;
     }
 
     public String name() {
@@ -50,21 +50,21 @@ public final class LocalNode {
 
     /** Starts it as it was last started. Returns without waiting for it to be ready. */
     public synchronized void start() {
-        start(launch);
+        start(launchOptions);
     }
 
-    public synchronized void start(Launch how) {
+    public synchronized void start(LaunchOptions how) {
         if (isRunning()) {
             throw new IllegalStateException("The node of " + name() + " is already running.");
         }
-        launch = how;
+        launchOptions = how;
         try {
             // A killed process leaves its unpacked native libraries behind.
             Path temporary = folder.nodeFolder(member, group).resolve("tmp");
             deleteTree(temporary);
             Files.createDirectories(temporary);
             KeyFile.makePrivate(folder.keyFile(member, group));
-            running = TiedProcess.start(
+            running = ChildProcess.start(
                     how.command(
                             folder.configFile(member, group),
                             temporary,
@@ -85,7 +85,7 @@ public final class LocalNode {
 
     /** SIGTERM, and waits. Returns the exit code, or nothing if it was not running. */
     public synchronized OptionalInt stop() {
-        TiedProcess stopping = release();
+        ChildProcess stopping = release();
         if (stopping == null) {
             return OptionalInt.empty();
         }
@@ -95,7 +95,7 @@ public final class LocalNode {
 
     /** kill -9, and waits. */
     public synchronized void kill() {
-        TiedProcess dying = release();
+        ChildProcess dying = release();
         if (dying != null) {
             dying.kill();
         }
@@ -142,7 +142,7 @@ public final class LocalNode {
     }
 
     public synchronized Optional<Process> process() {
-        return isRunning() ? Optional.ofNullable(running).map(TiedProcess::process) : Optional.empty();
+        return isRunning() ? Optional.ofNullable(running).map(ChildProcess::process) : Optional.empty();
     }
 
     /** Describes each time that it ended without being stopped or killed from here. */
@@ -165,8 +165,8 @@ public final class LocalNode {
         return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
     }
 
-    private @Nullable TiedProcess release() {
-        TiedProcess released = isRunning() ? running : null;
+    private @Nullable ChildProcess release() {
+        ChildProcess released = isRunning() ? running : null;
         running = null;
         return released;
     }

@@ -10,9 +10,9 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.config.ClientProfile;
@@ -20,10 +20,10 @@ import org.tallystick.transport.config.ClientProfile;
 /** Asks nodes for their status, over a new connection each time. Thread-safe. */
 public final class StatusProbe implements AutoCloseable {
     private final Transport transport = new Transport("status-probe", 1);
-    private final Identity identity;
+    private final LocalIdentity localIdentity;
 
     public StatusProbe(ClientProfile profile) {
-        identity = profile.identity();
+        localIdentity = profile.identity();
     }
 
     /** Fails with a {@link TransportException} or a {@code TimeoutException} if the node does not answer. */
@@ -31,8 +31,8 @@ public final class StatusProbe implements AutoCloseable {
         var answer = new CompletableFuture<NodeStatus>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
         Connection connection = transport.connect(
                 transport.nextLoop(),
-                identity,
-                new Peer.Node(group, member),
+                localIdentity,
+                new RemoteIdentity.Node(group, member),
                 LinkLimits.CLIENT.withHandshakeTimeout(timeout),
                 new Query(withViews, answer));
         answer.whenComplete((_, _) -> connection.close());

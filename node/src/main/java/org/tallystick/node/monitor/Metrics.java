@@ -47,12 +47,16 @@ final class Metrics {
     private String text = "";
     private long scrapedAtNanos;
 
-    Metrics(Seat seat, Vitals vitals, Statistics statistics, Supplier<Map<String, Long>> servingCounters) {
+    Metrics(
+            Seat seat,
+            HealthSampler healthSampler,
+            Statistics statistics,
+            Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
         this.statistics = statistics;
         this.servingCounters = servingCounters;
         registry.config().commonTags("member", seat.roster().memberName(seat.member()), "group", "" + seat.groupId());
-        addReplica(vitals);
+        addReplica(healthSampler);
         addProcess();
     }
 
@@ -96,61 +100,61 @@ final class Metrics {
         }
     }
 
-    private void addReplica(Vitals vitals) {
+    private void addReplica(HealthSampler healthSampler) {
         level(
                 "healthy",
                 "1 while /health answers 200.",
-                () -> oneIf(vitals.whyUnhealthy().isEmpty()));
+                () -> oneIf(healthSampler.whyUnhealthy().isEmpty()));
         level(
                 "ready",
                 "1 while /ready answers 200.",
-                () -> oneIf(vitals.whyNotReady().isEmpty()));
+                () -> oneIf(healthSampler.whyNotReady().isEmpty()));
         level(
                 "halted",
                 "1 while this node sees that its group does not certify.",
-                () -> oneIf(vitals.whyHalted().isPresent()));
+                () -> oneIf(healthSampler.whyHalted().isPresent()));
         level(
                 "voters",
                 "Members that it hears and that say that they vote.",
-                () -> vitals.status().voters());
+                () -> healthSampler.status().voters());
         level(
                 "longest.wait.seconds",
                 "How long the oldest slice has waited for its certificate.",
-                () -> vitals.status().longestWaitMillis() / 1e3);
+                () -> healthSampler.status().longestWaitMillis() / 1e3);
         level("quorum", "How many members publishing needs.", seat::quorum);
         level(
                 "partitions",
                 "Partitions that this node holds.",
-                () -> vitals.status().partitions());
+                () -> healthSampler.status().partitions());
         level(
                 "partitions.abstaining",
                 "Those in which it may not vote.",
-                () -> vitals.status().abstaining());
+                () -> healthSampler.status().abstaining());
         level(
                 "partitions.leaderless",
                 "Those that wait for a new leader.",
-                () -> vitals.status().changingView());
+                () -> healthSampler.status().changingView());
         level(
                 "governance.height",
                 "Batches in the governance log.",
-                () -> vitals.status().governanceHeight());
+                () -> healthSampler.status().governanceHeight());
         total(
                 PREFIX + "leader.changes",
                 "Of all partitions.",
                 Tags.empty(),
-                () -> vitals.status().leaderChanges());
+                () -> healthSampler.status().leaderChanges());
         total(
                 PREFIX + "batches.certified",
                 "Of all partitions.",
                 Tags.empty(),
-                () -> vitals.status().certifiedBatches());
+                () -> healthSampler.status().certifiedBatches());
         for (Standing standing : Standing.values()) {
             Tags tags = Tags.of("standing", standing.name().toLowerCase(Locale.ROOT));
             level(
                     PREFIX + "standing",
                     "1 for the present one.",
                     tags,
-                    () -> oneIf(vitals.status().standing() == standing));
+                    () -> oneIf(healthSampler.status().standing() == standing));
         }
         for (int i = 0; i < seat.size(); i++) {
             int member = i;
@@ -158,12 +162,12 @@ final class Metrics {
                     PREFIX + "peers.alive",
                     "1 if this node hears it.",
                     peer(member),
-                    () -> oneIf(vitals.status().alive().get(member)));
+                    () -> oneIf(healthSampler.status().alive().get(member)));
             level(
                     PREFIX + "partitions.led",
                     "Partitions that it leads.",
                     peer(member),
-                    () -> vitals.status().ledBy().get(member));
+                    () -> healthSampler.status().ledBy().get(member));
         }
     }
 

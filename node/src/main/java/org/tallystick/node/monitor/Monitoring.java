@@ -7,36 +7,41 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
-import org.tallystick.node.http.Routes;
 import org.tallystick.node.work.Statistics;
 
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/operations.md describes them. */
 public final class Monitoring {
     private final Seat seat;
-    private final Vitals vitals;
+    private final HealthSampler healthSampler;
     private final Statistics statistics;
     private final Supplier<Map<String, Long>> servingCounters;
 
     /** Made at the first scrape, so that a starting node does not load the library. */
     private @Nullable Metrics metrics;
 
-    public Monitoring(Seat seat, Vitals vitals, Statistics statistics, Supplier<Map<String, Long>> servingCounters) {
+    public Monitoring(
+            Seat seat,
+            HealthSampler healthSampler,
+            Statistics statistics,
+            Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
-        this.vitals = vitals;
+        this.healthSampler = healthSampler;
         this.statistics = statistics;
         this.servingCounters = servingCounters;
     }
 
-    public Routes addTo(Routes routes) {
-        return routes.get("/metrics", _ -> scrape())
-                .get("/health", _ -> verdict(vitals.whyUnhealthy()))
-                .get("/ready", _ -> verdict(vitals.whyNotReady()));
+    public HttpRoutes addTo(HttpRoutes httpRoutes) {
+        return httpRoutes
+                .get("/metrics", _ -> scrape())
+                .get("/health", _ -> verdict(healthSampler.whyUnhealthy()))
+                .get("/ready", _ -> verdict(healthSampler.whyNotReady()));
     }
 
     private synchronized Response scrape() {
         if (metrics == null) {
-            metrics = new Metrics(seat, vitals, statistics, servingCounters);
+            metrics = new Metrics(seat, healthSampler, statistics, servingCounters);
         }
         return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape());
     }
@@ -47,7 +52,7 @@ public final class Monitoring {
                 .objectNode()
                 .put("ok", problem.isEmpty())
                 .put("problem", problem.orElse(null))
-                .put("halted", vitals.whyHalted().isPresent())
+                .put("halted", healthSampler.whyHalted().isPresent())
                 .put("exchange", seat.roster().exchange().toString())
                 .put("member", seat.roster().memberName(seat.member()))
                 .put("group", seat.groupId())

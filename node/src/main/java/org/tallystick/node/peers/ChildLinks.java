@@ -9,10 +9,10 @@ import org.tallystick.consensus.HistoryServer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Threads;
-import org.tallystick.node.work.Warnings;
+import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.TransportException;
 
 /** Serves the governance log to the nodes of this group's children. It is the other end of {@link ParentLinks}. */
@@ -22,11 +22,11 @@ public final class ChildLinks implements AutoCloseable {
 
     private final HistoryServer server;
     private final ScheduledExecutorService reads = Threads.timer("child-reads", 1);
-    private final Map<Peer, Connection> connections = new ConcurrentHashMap<>();
+    private final Map<RemoteIdentity, Connection> connections = new ConcurrentHashMap<>();
     /** A child has one question here at a time, however often it connects. */
-    private final Set<Peer> busy = ConcurrentHashMap.newKeySet();
+    private final Set<RemoteIdentity> busy = ConcurrentHashMap.newKeySet();
 
-    private final Warnings failures = new Warnings();
+    private final ThrottledWarning failures = new ThrottledWarning();
 
     public ChildLinks(HistoryServer server, Statistics statistics) {
         this.server = server;

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
@@ -27,18 +27,18 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.node.work.Refusals;
+import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.Warnings;
+import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.Listener;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Loop;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
@@ -54,8 +54,8 @@ public final class InboundPeers implements Acceptor {
     /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
     private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, Inlet> inlets, LongAdder rejected, Warnings warnings) {
-        Inlet inlet(Lane lane) {
+    private record Sender(Map<Lane, InboundLink> inlets, LongAdder rejected, ThrottledWarning warnings) {
+        InboundLink inlet(Lane lane) {
             return Objects.requireNonNull(inlets.get(lane));
         }
     }
@@ -68,7 +68,7 @@ public final class InboundPeers implements Acceptor {
     private final BiConsumer<Integer, HistoryReply> repairReplies;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
-    private final Refusals refusals;
+    private final RejectedConnections rejectedConnections;
     private final LongAdder bytesReceived;
 
     /** Idle in steady state. Each inlet has at most one task here, which bounds the threads. */
@@ -91,12 +91,12 @@ public final class InboundPeers implements Acceptor {
         this.outbound = outbound;
         this.children = children;
         this.repairReplies = repairReplies;
-        refusals = new Refusals(statistics.counter("peers.connections-refused"));
+        rejectedConnections = new RejectedConnections(statistics.counter("peers.connections-refused"));
         bytesReceived = statistics.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
                 LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
-                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Warnings()));
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new ThrottledWarning()));
             }
         }
         statistics.total(
@@ -105,8 +105,8 @@ public final class InboundPeers implements Acceptor {
                         .mapToLong(sender -> sender.rejected.sum())
                         .sum());
         for (Lane lane : LANES_IN_TURN) {
-            senders.forEach(
-                    (member, sender) -> sender.inlets.put(lane, new Inlet(loops.forReceiving(member, lane), replica)));
+            senders.forEach((member, sender) ->
+                    sender.inlets.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
         }
         receiver = wiring.apply(this::inspect);
     }
@@ -116,7 +116,7 @@ public final class InboundPeers implements Acceptor {
         return 2 * members * (Lane.values().length + GroupTree.MAX_CHILDREN);
     }
 
-    public Listener listen(InetSocketAddress address, Identity self) throws IOException {
+    public Listener listen(InetSocketAddress address, LocalIdentity self) throws IOException {
         Transport handshakes = loops.forHandshakes();
         Listener listener = handshakes.listen(address, self, LIMITS, maxConnections(seat.size()), this);
         seat.group().nodes().forEach(node -> listener.expectCallsFrom(node.peerAddress(), handshakes.nextLoop()));
@@ -124,11 +124,13 @@ public final class InboundPeers implements Acceptor {
     }
 
     @Override
-    public void check(Peer peer, int lane) throws TransportException {
-        if (isChild(peer)) {
+    public void check(RemoteIdentity remoteIdentity, int lane) throws TransportException {
+        if (isChild(remoteIdentity)) {
             return;
         }
-        if (!(peer instanceof Peer.Node node) || node.group() != seat.groupId() || node.member() == seat.member()) {
+        if (!(remoteIdentity instanceof RemoteIdentity.Node node)
+                || node.group() != seat.groupId()
+                || node.member() == seat.member()) {
             throw new TransportException(
                     Reason.WRONG_PEER,
                     "this port is for the other nodes of the group, and of its children. Apps use the client address.");
@@ -138,8 +140,8 @@ public final class InboundPeers implements Acceptor {
         }
     }
 
-    private boolean isChild(Peer peer) {
-        return peer instanceof Peer.Node node && GroupTree.isChild(node.group(), seat.groupId());
+    private boolean isChild(RemoteIdentity remoteIdentity) {
+        return remoteIdentity instanceof RemoteIdentity.Node node && GroupTree.isChild(node.group(), seat.groupId());
     }
 
     /** Peers are few, so their frames are bounded anyway, and a liar could use up a shared budget. */
@@ -149,11 +151,11 @@ public final class InboundPeers implements Acceptor {
     }
 
     @Override
-    public Loop loopFor(Peer peer, int lane, Loop present) {
-        if (isChild(peer)) {
+    public Loop loopFor(RemoteIdentity remoteIdentity, int lane, Loop present) {
+        if (isChild(remoteIdentity)) {
             return present;
         }
-        return sender(((Peer.Node) peer).member()).inlet(Lane.values()[lane]).loop;
+        return sender(((RemoteIdentity.Node) remoteIdentity).member()).inlet(Lane.values()[lane]).loop;
     }
 
     @Override
@@ -161,7 +163,7 @@ public final class InboundPeers implements Acceptor {
         if (isChild(connection.peer())) {
             return children.accept(connection);
         }
-        int member = ((Peer.Node) connection.peer()).member();
+        int member = ((RemoteIdentity.Node) connection.peer()).member();
         Lane lane = Lane.values()[connection.lane()];
         sender(member).inlet(lane).attach(connection);
         outbound.onHeardFrom(member, lane);
@@ -182,7 +184,7 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public void onRefused(String remoteAddress, TransportException cause) {
-        refusals.record("Refused a connection to the peer port from " + remoteAddress, cause);
+        rejectedConnections.record("Refused a connection to the peer port from " + remoteAddress, cause);
     }
 
     private void decode(int member, Lane lane, ByteBuffer payload) {
@@ -202,8 +204,8 @@ public final class InboundPeers implements Acceptor {
 
     private void inspect(int member, PeerMessage message) {
         try {
-            Inspected inspected = inspector.inspectByTags(member, message);
-            if (inspected == null) {
+            InspectedMessage inspectedMessage = inspector.inspectByTags(member, message);
+            if (inspectedMessage == null) {
                 sender(member)
                         .inlet(message.lane())
                         .doAside(signatureThreads, () -> inspectBySignatures(member, message));
@@ -213,7 +215,7 @@ public final class InboundPeers implements Acceptor {
             if (message instanceof HistoryReply reply && reply.id() < 0) {
                 repairReplies.accept(member, reply);
             } else {
-                sender(member).inlet(message.lane()).deliver(inspected);
+                sender(member).inlet(message.lane()).deliver(inspectedMessage);
             }
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
@@ -222,9 +224,9 @@ public final class InboundPeers implements Acceptor {
 
     private void inspectBySignatures(int member, PeerMessage message) {
         try {
-            Inspected inspected = inspector.inspect(member, message);
-            sender(member).inlet(message.lane()).deliver(inspected);
-            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
+            InspectedMessage inspectedMessage = inspector.inspect(member, message);
+            sender(member).inlet(message.lane()).deliver(inspectedMessage);
+            LockSupport.parkNanos(inspectedMessage.doubts().size() * PAUSE_PER_DOUBT_NANOS);
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {

@@ -18,14 +18,14 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.Warnings;
+import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Frame;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Loop;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
+import org.tallystick.transport.WireFrame;
 
 /** Sends to peers. Each message is encoded once, on its lane's loop, so the caller pays only for the hand-over. */
 public final class OutboundPeers implements PeerSender {
@@ -39,27 +39,27 @@ public final class OutboundPeers implements PeerSender {
     }
 
     /** @param unencoded how many messages wait for the loop */
-    private record Route(Loop loop, Map<Integer, Outlet> outlets, AtomicInteger unencoded) {}
+    private record Route(Loop loop, Map<Integer, OutboundLink> outlets, AtomicInteger unencoded) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final LongAdder bytesSent;
     private final LongAdder dropped;
     private volatile long absent;
 
-    public OutboundPeers(Seat seat, Identity self, PeerLoops loops, Directory directory, Statistics statistics) {
+    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, Statistics statistics) {
         bytesSent = statistics.counter("peers.bytes-sent");
         dropped = statistics.counter("peers.messages-dropped");
-        List<Warnings> warnings =
-                Stream.generate(Warnings::new).limit(seat.size()).toList();
+        List<ThrottledWarning> warnings =
+                Stream.generate(ThrottledWarning::new).limit(seat.size()).toList();
         for (Lane lane : Lane.values()) {
             Transport transport = loops.forSending(lane);
             Loop loop = transport.nextLoop();
             var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
-            var outlets = new TreeMap<Integer, Outlet>();
+            var outlets = new TreeMap<Integer, OutboundLink>();
             IntStream.range(0, seat.size())
                     .filter(member -> member != seat.member())
                     .forEach(member -> {
-                        var peer = new Peer.Node(seat.groupId(), member);
+                        var peer = new RemoteIdentity.Node(seat.groupId(), member);
                         Supplier<Address> listed = () ->
                                 self.roster().group(seat.groupId()).node(member).peerAddress();
                         Consumer<ConnectionHandler> dial = handler -> transport.connect(
@@ -72,7 +72,7 @@ public final class OutboundPeers implements PeerSender {
                                 handler);
                         outlets.put(
                                 member,
-                                new Outlet(
+                                new OutboundLink(
                                         lane,
                                         () -> self.roster().memberName(member),
                                         loop,
@@ -93,12 +93,12 @@ public final class OutboundPeers implements PeerSender {
     }
 
     public void start() {
-        routes.forEach(route -> route.outlets.values().forEach(Outlet::start));
+        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::start));
     }
 
     /** Closes every connection, and so drops all that the peers have yet to read. Each is then made anew. */
     public void hangUp() {
-        routes.forEach(route -> route.outlets.values().forEach(Outlet::hangUp));
+        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::hangUp));
     }
 
     /** See {@link org.tallystick.consensus.Effects#absent}. */
@@ -121,11 +121,11 @@ public final class OutboundPeers implements PeerSender {
         route.unencoded.incrementAndGet();
         route.loop.execute(() -> {
             route.unencoded.decrementAndGet();
-            Frame frame = route.loop.encodeForNow(message);
+            WireFrame wireFrame = route.loop.encodeForNow(message);
             long skipped = message.isPerishable() ? absent : 0;
-            route.outlets.forEach((peer, outlet) -> {
+            route.outlets.forEach((peer, outboundLink) -> {
                 if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
-                    write(outlet, frame);
+                    write(outboundLink, wireFrame);
                 }
             });
         });
@@ -136,9 +136,9 @@ public final class OutboundPeers implements PeerSender {
         send(EVERYONE, message);
     }
 
-    private void write(Outlet outlet, Frame frame) {
-        if (outlet.send(frame)) {
-            bytesSent.add(frame.sizeBytes());
+    private void write(OutboundLink outboundLink, WireFrame wireFrame) {
+        if (outboundLink.send(wireFrame)) {
+            bytesSent.add(wireFrame.sizeBytes());
         } else {
             dropped.increment();
         }

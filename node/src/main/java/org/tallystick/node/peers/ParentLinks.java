@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.inspect.Inspected;
+import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -18,15 +18,15 @@ import org.tallystick.ledger.governance.GroupTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.Warnings;
+import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
-import org.tallystick.transport.Identity;
 import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Loop;
-import org.tallystick.transport.Peer;
+import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
@@ -42,17 +42,22 @@ public final class ParentLinks {
     private static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Seat seat;
-    private final Identity self;
+    private final LocalIdentity self;
     private final Inspector inspector;
     private final Transport transport;
     private final Loop loop;
-    private final Inbox replica;
+    private final ReplicaInbox replica;
     private final LongAdder bytes;
     private final LongAdder rejected;
     private final List<Source> sources;
 
     public ParentLinks(
-            Seat seat, Identity self, Inspector inspector, PeerLoops loops, Inbox replica, Statistics statistics) {
+            Seat seat,
+            LocalIdentity self,
+            Inspector inspector,
+            PeerLoops loops,
+            ReplicaInbox replica,
+            Statistics statistics) {
         this.seat = seat;
         this.self = self;
         this.inspector = inspector;
@@ -72,7 +77,7 @@ public final class ParentLinks {
     /** Its state belongs to the loop. */
     private final class Source implements ConnectionHandler {
         private final int member;
-        private final Warnings warnings = new Warnings();
+        private final ThrottledWarning throttledWarning = new ThrottledWarning();
         private @Nullable Connection connection;
         private long redialAtNanos = System.nanoTime();
 
@@ -86,7 +91,7 @@ public final class ParentLinks {
                 connection.send(out -> out.i64(afterHeight));
             } else if (System.nanoTime() - redialAtNanos >= 0) {
                 redialAtNanos = System.nanoTime() + REDIAL_NANOS;
-                var node = new Peer.Node(GroupTree.parentOf(seat.groupId()), member);
+                var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);
                 Address address = self.roster().group(node.group()).node(member).peerAddress();
                 connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
             }
@@ -98,7 +103,8 @@ public final class ParentLinks {
             from.setReading(false);
             bytes.add(payload.remaining());
             try {
-                Inspected answer = inspector.inspectFromParent(member, ByteReader.decode(payload, PeerMessage::read));
+                InspectedMessage answer =
+                        inspector.inspectFromParent(member, ByteReader.decode(payload, PeerMessage::read));
                 replica.add(owner -> owner.onGovernance(answer));
             } catch (MalformedException | InvalidProofException e) {
                 if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
@@ -107,7 +113,7 @@ public final class ParentLinks {
                 rejected.increment();
                 redialAtNanos = System.nanoTime() + PENALTY_NANOS;
                 from.close();
-                warnings.warn("Rejected governance from " + name() + ": " + e.getMessage()
+                throttledWarning.warn("Rejected governance from " + name() + ": " + e.getMessage()
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.");
             }
         }
@@ -116,7 +122,7 @@ public final class ParentLinks {
         public void onClose(Connection closed, TransportException cause) {
             connection = null;
             if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
-                warnings.warn("Cannot read the governance log from " + name() + ": " + cause.getMessage());
+                throttledWarning.warn("Cannot read the governance log from " + name() + ": " + cause.getMessage());
             }
         }
 

@@ -8,9 +8,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.PublisherIdsInUse;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.node.work.Chores;
-import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
 
 /** Shows how many publisher IDs each member's apps have here, and warns if their budgets together would not fit the heap. */
 public final class PublisherIdGauges {
@@ -19,13 +19,13 @@ public final class PublisherIdGauges {
     /** The replica's row and the store's, and their copies in the newest blocks and in the state file that is being written. */
     private static final int HEAP_BYTES_PER_ROW = 250;
 
-    private final Inbox inbox;
+    private final ReplicaInbox replicaInbox;
     private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile List<PublisherIdsInUse> latest = List.of();
     private boolean hasWarned;
 
-    public PublisherIdGauges(int members, Inbox inbox, Statistics statistics) {
-        this.inbox = inbox;
+    public PublisherIdGauges(int members, ReplicaInbox replicaInbox, Statistics statistics) {
+        this.replicaInbox = replicaInbox;
         for (int member = 0; member < members; member++) {
             show(statistics, "used", member, PublisherIdsInUse::rows);
             show(statistics, "limit", member, PublisherIdsInUse::budget);
@@ -39,14 +39,14 @@ public final class PublisherIdGauges {
                 () -> latest.isEmpty() ? 0 : value.applyAsLong(latest.get(member)));
     }
 
-    public void start(Chores chores) {
-        chores.every(Duration.ofSeconds(5), this::ask);
+    public void start(TaskScheduler taskScheduler) {
+        taskScheduler.every(Duration.ofSeconds(5), this::ask);
     }
 
     private void ask() {
         warnIfTooLarge();
         if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
+            replicaInbox.add(replica -> {
                 isAsking.set(false);
                 latest = replica.publisherIdsInUse();
             });

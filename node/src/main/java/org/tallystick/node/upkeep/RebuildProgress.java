@@ -7,16 +7,16 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
-import org.tallystick.node.work.Chores;
-import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
 
 /** Tells the operator how far a node has come in catching up, and in regaining its votes. */
 public final class RebuildProgress {
     private static final Logger LOG = LoggerFactory.getLogger(RebuildProgress.class);
     private static final int LOOKS_PER_LINE = 5;
 
-    private final Inbox inbox;
+    private final ReplicaInbox replicaInbox;
     private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile long batchesBehind;
     private volatile long bytesFetched;
@@ -24,19 +24,19 @@ public final class RebuildProgress {
     private long certifiedAtLastLine;
     private long nanosAtLastLine;
 
-    public RebuildProgress(Inbox inbox, Statistics statistics) {
-        this.inbox = inbox;
+    public RebuildProgress(ReplicaInbox replicaInbox, Statistics statistics) {
+        this.replicaInbox = replicaInbox;
         statistics.gauge("rebuild.batches-behind", () -> batchesBehind);
         statistics.total("rebuild.bytes-fetched", () -> bytesFetched);
     }
 
-    public void start(Chores chores) {
-        chores.every(Duration.ofSeconds(1), this::ask);
+    public void start(TaskScheduler taskScheduler) {
+        taskScheduler.every(Duration.ofSeconds(1), this::ask);
     }
 
     private void ask() {
         if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
+            replicaInbox.add(replica -> {
                 isAsking.set(false);
                 batchesBehind = replica.batchesBehind();
                 bytesFetched = replica.bytesFetched();

@@ -14,13 +14,13 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.node.peers.PeerSender;
-import org.tallystick.node.work.Chores;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.storage.ScrubProgress;
 import org.tallystick.storage.Store;
 
 /** Reads the whole log again and again, slowly, and has what is damaged replaced from peers. It has one thread. */
-public final class Scrubber implements Repairs.Damaged {
+public final class Scrubber implements RepairFetcher.Damaged {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final int STEP_BYTES = Limits.MIB;
     private static final Duration ASKING_GAP = Duration.ofMillis(500);
@@ -29,25 +29,26 @@ public final class Scrubber implements Repairs.Damaged {
     private static final long LEAST_STEP_BYTES = 64L * Limits.KIB;
 
     /** @param rest from the start, and from the end of each round, to the next round */
-    public record Pace(int mibPerSecond, Duration rest) {
-        public static final Pace DEFAULT = new Pace(16, Duration.ofMinutes(30));
+    public record Rate(int mibPerSecond, Duration rest) {
+        public static final Rate DEFAULT = new Rate(16, Duration.ofMinutes(30));
     }
 
     private final Store store;
-    private final Pace pace;
-    private final Chores chores;
-    private final Repairs repairs;
+    private final Rate rate;
+    private final TaskScheduler taskScheduler;
+    private final RepairFetcher repairFetcher;
     private final LongAdder repaired;
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
     private volatile int damageWaiting;
     private long roundsBefore = -1;
     private boolean hasRepairedSinceReport;
 
-    public Scrubber(Seat seat, Store store, PeerSender peers, Pace pace, Chores chores, Statistics statistics) {
+    public Scrubber(
+            Seat seat, Store store, PeerSender peers, Rate rate, TaskScheduler taskScheduler, Statistics statistics) {
         this.store = store;
-        this.pace = pace;
-        this.chores = chores;
-        repairs = new Repairs(seat, this, peers);
+        this.rate = rate;
+        this.taskScheduler = taskScheduler;
+        repairFetcher = new RepairFetcher(seat, this, peers);
         repaired = statistics.counter("scrub.repaired");
         statistics.gauge("scrub.rounds", () -> progress.rounds());
         statistics.gauge("scrub.partitions-done", () -> progress.partitionsDone());
@@ -57,15 +58,15 @@ public final class Scrubber implements Repairs.Damaged {
     }
 
     public void start() {
-        chores.after(pace.rest, this::scrub);
-        chores.every(ASKING_GAP, this::askForRepairs);
+        taskScheduler.after(rate.rest, this::scrub);
+        taskScheduler.every(ASKING_GAP, this::askForRepairs);
     }
 
     /** Takes an inspected reply to a query for repairs. Any thread may call this. */
     public void onReply(int sender, HistoryReply reply) {
-        if (repairs.takesReply(sender)) {
-            chores.after(Duration.ZERO, () -> {
-                int helped = repairs.apply(reply);
+        if (repairFetcher.takesReply(sender)) {
+            taskScheduler.after(Duration.ZERO, () -> {
+                int helped = repairFetcher.apply(reply);
                 if (helped > 0) {
                     repaired.add(helped);
                     hasRepairedSinceReport = true;
@@ -94,13 +95,13 @@ public final class Scrubber implements Repairs.Damaged {
             LOG.info(
                     "The scrub has read the whole log. Damaged places that wait for repair: {}.",
                     store.damage().size());
-            chores.after(pace.rest, this::scrub);
+            taskScheduler.after(rate.rest, this::scrub);
         } else {
             long bytes = Math.clamp(
                     progress.bytesChecked() - before.bytesChecked(), LEAST_STEP_BYTES, Limits.MAX_RANGE_BYTES);
-            long pacedNanos = bytes * TimeUnit.SECONDS.toNanos(1) / Limits.MIB / pace.mibPerSecond;
+            long pacedNanos = bytes * TimeUnit.SECONDS.toNanos(1) / Limits.MIB / rate.mibPerSecond;
             // A disk that is slow is busy with live work, so the scrub then leaves it three quarters of the time.
-            chores.after(Duration.ofNanos(Math.max(pacedNanos, 3 * (System.nanoTime() - start))), this::scrub);
+            taskScheduler.after(Duration.ofNanos(Math.max(pacedNanos, 3 * (System.nanoTime() - start))), this::scrub);
         }
         roundsBefore = progress.rounds();
     }
@@ -115,6 +116,6 @@ public final class Scrubber implements Repairs.Damaged {
             hasRepairedSinceReport = false;
         }
         damageWaiting = waiting;
-        repairs.step(System.nanoTime());
+        repairFetcher.step(System.nanoTime());
     }
 }

@@ -5,19 +5,19 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.tallystick.consensus.SharesInUse;
-import org.tallystick.node.work.Chores;
-import org.tallystick.node.work.Inbox;
+import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
 
 /** Shows in the node's statistics how much each member has used of its shares. */
 public final class ShareGauges {
-    private final Inbox inbox;
+    private final ReplicaInbox replicaInbox;
     private final Statistics statistics;
     private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile List<SharesInUse> latest = List.of();
 
-    public ShareGauges(int members, Inbox inbox, Statistics statistics) {
-        this.inbox = inbox;
+    public ShareGauges(int members, ReplicaInbox replicaInbox, Statistics statistics) {
+        this.replicaInbox = replicaInbox;
         this.statistics = statistics;
         for (int member = 0; member < members; member++) {
             show("disk", member, SharesInUse::disk);
@@ -35,13 +35,13 @@ public final class ShareGauges {
                 () -> latest.isEmpty() ? 0 : share.apply(latest.get(member)).limitBytes());
     }
 
-    public void start(Chores chores) {
-        chores.every(Duration.ofSeconds(1), this::ask);
+    public void start(TaskScheduler taskScheduler) {
+        taskScheduler.every(Duration.ofSeconds(1), this::ask);
     }
 
     private void ask() {
         if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
+            replicaInbox.add(replica -> {
                 isAsking.set(false);
                 latest = replica.sharesInUse();
             });

@@ -3,8 +3,8 @@ package org.tallystick.node.work;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
-import org.tallystick.consensus.durable.Notary;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.node.peers.PeerSender;
 
@@ -12,9 +12,9 @@ import org.tallystick.node.peers.PeerSender;
 public final class DiskThread implements AutoCloseable {
     private static final long SLOW_MICROS = 100_000;
 
-    private final Notary notary;
+    private final EnvelopeSigner envelopeSigner;
     private final PeerSender peers;
-    private final Inbox results;
+    private final ReplicaInbox results;
     private final ExecutorService thread;
     private final LongAdder syncs;
     private final LongAdder syncMicros;
@@ -25,12 +25,12 @@ public final class DiskThread implements AutoCloseable {
 
     /** A failure ends the thread. The replica never hears of that flush, so it asks for no other. */
     public DiskThread(
-            Notary notary,
+            EnvelopeSigner envelopeSigner,
             PeerSender peers,
-            Inbox results,
+            ReplicaInbox results,
             Statistics statistics,
             Thread.UncaughtExceptionHandler onFailure) {
-        this.notary = notary;
+        this.envelopeSigner = envelopeSigner;
         this.peers = peers;
         this.results = results;
         thread = Threads.pool("disk", 1, onFailure);
@@ -44,7 +44,7 @@ public final class DiskThread implements AutoCloseable {
     public void flush(Flush flush) {
         askedAtNanos = System.nanoTime();
         isFlushing = true;
-        thread.execute(() -> seal(flush));
+        thread.execute(() -> flushAndSend(flush));
     }
 
     /** How long the flush under way has taken so far, or 0. */
@@ -58,9 +58,9 @@ public final class DiskThread implements AutoCloseable {
         thread.close();
     }
 
-    private void seal(Flush flush) {
+    private void flushAndSend(Flush flush) {
         long start = System.nanoTime();
-        List<Envelope> envelopes = notary.seal(flush);
+        List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
         isFlushing = false;
         long tookMicros = (System.nanoTime() - start) / 1000;
         syncMicros.add(tookMicros);
@@ -69,6 +69,6 @@ public final class DiskThread implements AutoCloseable {
         signed.add(envelopes.size());
         envelopes.forEach(peers::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
-        notary.afterSeal();
+        envelopeSigner.afterSend();
     }
 }

@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Pacer;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.TokenBucket;
 
 /** The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty. */
 public final class ReplicaThread implements AutoCloseable {
@@ -17,9 +17,9 @@ public final class ReplicaThread implements AutoCloseable {
     /** A lone message takes about this many turns, and waits for none of them. */
     private static final int BURST_TURNS = 24;
 
-    private final Pacer pacer = new Pacer(() -> TURN_MICROS, BURST_TURNS);
+    private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
     private final long startNanos = System.nanoTime();
-    private final List<Inbox> inboxes = new ArrayList<>();
+    private final List<ReplicaInbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;
     private final LongAdder turns;
     private final LongAdder busyMicros;
@@ -34,15 +34,15 @@ public final class ReplicaThread implements AutoCloseable {
     }
 
     /** Only before {@link #start}. Inboxes are served in the order of their making. */
-    public Inbox newInbox() {
+    public ReplicaInbox newInbox() {
         return newInbox(() -> {});
     }
 
     /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
-    public Inbox newInbox(Runnable whenEmpty) {
-        var inbox = new Inbox(this::wake, whenEmpty);
-        inboxes.add(inbox);
-        return inbox;
+    public ReplicaInbox newInbox(Runnable whenEmpty) {
+        var replicaInbox = new ReplicaInbox(this::wake, whenEmpty);
+        inboxes.add(replicaInbox);
+        return replicaInbox;
     }
 
     public void start(Replica replica, Runnable afterEachTurn) {
@@ -70,8 +70,8 @@ public final class ReplicaThread implements AutoCloseable {
             long startMicros = nowMicros();
             replica.setTime(startMicros, System.currentTimeMillis());
             boolean isBehind = false;
-            for (Inbox inbox : inboxes) {
-                isBehind |= inbox.takeShare(replica);
+            for (ReplicaInbox replicaInbox : inboxes) {
+                isBehind |= replicaInbox.takeShare(replica);
             }
             long dueMicros = replica.finishTurn();
             afterEachTurn.run();
@@ -86,10 +86,10 @@ public final class ReplicaThread implements AutoCloseable {
 
     private void letInputGather(long dueMicros) {
         long now = nowMicros();
-        long restMicros = Math.min(pacer.nextAt(), dueMicros) - now;
+        long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
         // A turn that a timer cut short must not run up a debt.
-        if (pacer.nextAt() <= now + TURN_MICROS) {
-            pacer.spend(now);
+        if (tokenBucket.nextAt() <= now + TURN_MICROS) {
+            tokenBucket.spend(now);
         }
         if (restMicros > 0) {
             LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(restMicros));
@@ -106,8 +106,8 @@ public final class ReplicaThread implements AutoCloseable {
     }
 
     private boolean hasInput() {
-        for (Inbox inbox : inboxes) {
-            if (!inbox.isEmpty()) {
+        for (ReplicaInbox replicaInbox : inboxes) {
+            if (!replicaInbox.isEmpty()) {
                 return true;
             }
         }

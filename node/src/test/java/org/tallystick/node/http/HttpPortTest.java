@@ -22,7 +22,7 @@ class HttpPortTest {
     private final Address address = FreePorts.next();
     private final HttpPort port = new HttpPort(
             address,
-            new Routes()
+            new HttpRoutes()
                     .get("/hello", _ -> Response.text(200, "hello"))
                     .get("/files/", uri -> Response.text(200, "file " + uri.getPath()))
                     .getLocally("/private", _ -> Response.text(200, "for the operator"))
@@ -106,7 +106,7 @@ class HttpPortTest {
     @Test
     void aPortThatIsTakenIsTriedAgain() throws Exception {
         try (var _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress());
-                var neverOpened = new HttpPort(address, new Routes())) {
+                var neverOpened = new HttpPort(address, new HttpRoutes())) {
             port.start();
             neverOpened.start();
             Thread.sleep(500);

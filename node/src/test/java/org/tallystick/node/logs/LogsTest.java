@@ -30,7 +30,11 @@ class LogsTest {
         }
         log.warn("The disk is full.");
 
-        assertThat(lines()).hasSize(Ration.LINES_PER_KIND + 1).last().asString().endsWith(" WARN  The disk is full.");
+        assertThat(lines())
+                .hasSize(LogLimiter.LINES_PER_KIND + 1)
+                .last()
+                .asString()
+                .endsWith(" WARN  The disk is full.");
     }
 
     @Test
@@ -41,7 +45,7 @@ class LogsTest {
         }
         log.error("This node has stopped.");
 
-        assertThat(lines()).hasSize(Ration.MAX_KINDS + Ration.LINES_PER_KIND + 1);
+        assertThat(lines()).hasSize(LogLimiter.MAX_KINDS + LogLimiter.LINES_PER_KIND + 1);
     }
 
     @Test
@@ -85,7 +89,7 @@ class LogsTest {
         var layout = new LogLines();
         layout.setContext(context);
         layout.setFormat(format);
-        var appender = new CalmAppender(period);
+        var appender = new RateLimitedAppender(period);
         appender.setContext(context);
         appender.setLayout(layout);
         appender.start();

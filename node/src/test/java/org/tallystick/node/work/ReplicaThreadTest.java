@@ -25,8 +25,8 @@ class ReplicaThreadTest {
         var costlyDone = new AtomicInteger();
         var costlyDoneMeanwhile = new CompletableFuture<Integer>();
         try (var thread = new ReplicaThread(new Statistics(), (_, e) -> failure.set(e))) {
-            Inbox flooded = thread.newInbox();
-            Inbox honest = thread.newInbox();
+            ReplicaInbox flooded = thread.newInbox();
+            ReplicaInbox honest = thread.newInbox();
             for (int i = 0; i < 1000; i++) {
                 flooded.add(_ -> {
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));

@@ -21,37 +21,37 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.invariant.Invariant;
-import org.tallystick.simulator.invariant.Violation;
-import org.tallystick.simulator.machine.Alarm;
-import org.tallystick.simulator.machine.ClientConnection;
-import org.tallystick.simulator.machine.Clock;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Fault;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.machine.LoopTimer;
+import org.tallystick.simulator.machine.SimulatedClock;
+import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** One run of an application: a client engine, its clock and its connections. */
 public final class AppProcess {
-    private final Stage stage;
-    private final Founders.App app;
-    private final Clock clock;
-    private final Alarm alarm;
+    private final SimulatedGroup simulatedGroup;
+    private final SimulatedMembers.App app;
+    private final SimulatedClock simulatedClock;
+    private final LoopTimer loopTimer;
     private final LatestRoster rosters;
     private final ClientEngine engine;
-    private final List<ClientConnection> connections = new ArrayList<>();
+    private final List<SimulatedConnection> connections = new ArrayList<>();
     private boolean isAlive = true;
     private Predicate<ToClient> isLost = _ -> false;
 
-    public AppProcess(Stage stage, Founders.App app, ClientOptions options) {
-        this.stage = stage;
+    public AppProcess(SimulatedGroup simulatedGroup, SimulatedMembers.App app, ClientOptions options) {
+        this.simulatedGroup = simulatedGroup;
         this.app = app;
-        clock = new Clock(stage.world(), 1);
-        clock.setDateError(stage.dice().nextLong(-60_000, 60_000));
-        alarm = new Alarm(stage.world(), this, this::takeTurn);
-        rosters = new LatestRoster(stage.founders().roster().asFounded());
+        simulatedClock = new SimulatedClock(simulatedGroup.world(), 1);
+        simulatedClock.setDateError(simulatedGroup.dice().nextLong(-60_000, 60_000));
+        loopTimer = new LoopTimer(simulatedGroup.world(), this, this::takeTurn);
+        rosters = new LatestRoster(simulatedGroup.founders().roster().asFounded());
         engine = new ClientEngine(
                 new Identity(rosters.get(), app.credential(), app.keys()),
-                options.withProofs(new ProofCache(stage.signatures()))
+                options.withProofs(new ProofCache(simulatedGroup.signatures()))
                         .withRequestTimeout(Duration.ofHours(1))
                         .withListener(this::onLeft),
                 new Network() {
@@ -70,32 +70,32 @@ public final class AppProcess {
                         rosters.learn(roster);
                     }
                 },
-                stage.dice());
+                simulatedGroup.dice());
     }
 
     long dateMillis() {
-        return clock.dateMillis();
+        return simulatedClock.dateMillis();
     }
 
     /** Gives the engine an input. */
     public void use(Consumer<ClientEngine> input) {
         guard(() -> input.accept(engine));
-        alarm.ringWithin(stage.dice().around(200));
+        loopTimer.ringWithin(simulatedGroup.dice().around(200));
     }
 
     /** Handles a future's outcome in an event of its own, where no future can swallow a violation. */
     public <T> void whenDone(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ClientException> onFailure) {
-        future.whenComplete((value, thrown) -> stage.world().after(0, () -> {
+        future.whenComplete((value, thrown) -> simulatedGroup.world().after(0, () -> {
             if (!isAlive) {
                 return;
             }
             if (thrown == null) {
                 onSuccess.accept(value);
             } else if ((thrown instanceof ClientException ? thrown : thrown.getCause()) instanceof ClientException e) {
-                stage.world().trace(this, () -> "is told: " + e.getMessage());
+                simulatedGroup.world().trace(this, () -> "is told: " + e.getMessage());
                 onFailure.accept(e);
             } else {
-                throw new Violation(Invariant.NO_CRASH, this + " failed with " + thrown, thrown);
+                throw new InvariantViolation(Invariant.NO_CRASH, this + " failed with " + thrown, thrown);
             }
         }));
     }
@@ -106,7 +106,7 @@ public final class AppProcess {
     }
 
     private void takeTurn() {
-        guard(() -> alarm.ringWithin(clock.trueMicrosUntil(engine.finishTurn())));
+        guard(() -> loopTimer.ringWithin(simulatedClock.trueMicrosUntil(engine.finishTurn())));
     }
 
     private void guard(Runnable productCode) {
@@ -114,21 +114,21 @@ public final class AppProcess {
             return;
         }
         try {
-            engine.setTime(clock.monotonicMicros(), clock.dateMillis());
+            engine.setTime(simulatedClock.monotonicMicros(), simulatedClock.dateMillis());
             productCode.run();
         } catch (RuntimeException e) {
-            throw new Violation(Invariant.NO_CRASH, this + " stopped: " + e, e);
+            throw new InvariantViolation(Invariant.NO_CRASH, this + " stopped: " + e, e);
         }
     }
 
     private void onLeft(MemberChange change) {
-        stage.world().trace(this, change::toString);
-        stage.world().after(0, () -> stage.auditor().apps().onMemberLeft(change));
+        simulatedGroup.world().trace(this, change::toString);
+        simulatedGroup.world().after(0, () -> simulatedGroup.auditor().apps().onMemberLeft(change));
     }
 
     private Connection connect(int group, int member, Receiver receiver) {
-        var connection =
-                new ClientConnection(stage.group(group), app.credential().app(), rosters, member, new Receiver() {
+        var connection = new SimulatedConnection(
+                simulatedGroup.group(group), app.credential().app(), rosters, member, new Receiver() {
                     @Override
                     public void onMessage(ToClient message) {
                         if (!isLost.test(message)) {
@@ -146,7 +146,7 @@ public final class AppProcess {
                         use(_ -> receiver.onClosed(reason));
                     }
                 });
-        connections.removeIf(ClientConnection::isClosed);
+        connections.removeIf(SimulatedConnection::isClosed);
         connections.add(connection);
         return connection;
     }
@@ -155,7 +155,7 @@ public final class AppProcess {
     public Set<Integer> groupsInUse() {
         return connections.stream()
                 .filter(connection -> !connection.isClosed())
-                .map(ClientConnection::group)
+                .map(SimulatedConnection::group)
                 .collect(Collectors.toSet());
     }
 
@@ -166,12 +166,12 @@ public final class AppProcess {
 
     /** Breaks or stalls some of its connections. */
     public void disturb() {
-        for (ClientConnection connection : stage.dice().someOf(connections, 0.7)) {
-            stage.world().record(Fault.CONNECTION_BROKEN, this);
-            if (stage.dice().nextBoolean()) {
+        for (SimulatedConnection connection : simulatedGroup.dice().someOf(connections, 0.7)) {
+            simulatedGroup.world().record(Accident.CONNECTION_BROKEN, this);
+            if (simulatedGroup.dice().nextBoolean()) {
                 connection.breakWith("connection reset");
             } else {
-                connection.stall(stage.dice().anyScale(50 * World.MILLISECOND, 5 * World.SECOND));
+                connection.stall(simulatedGroup.dice().anyScale(50 * World.MILLISECOND, 5 * World.SECOND));
             }
         }
     }
@@ -179,7 +179,7 @@ public final class AppProcess {
     /** What it has sent may still arrive. */
     public void kill() {
         isAlive = false;
-        connections.forEach(ClientConnection::close);
+        connections.forEach(SimulatedConnection::close);
     }
 
     @Override

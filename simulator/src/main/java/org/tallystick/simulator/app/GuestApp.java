@@ -11,12 +11,12 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.invariant.AppAudit;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** A publisher whose rights come and go. Each of its messages must be acknowledged, or fail for a true reason. */
-public final class GuestApp implements App {
-    private final Stage stage;
+public final class GuestApp implements SimulatedApp {
+    private final SimulatedGroup simulatedGroup;
     private final AppId id;
     private final AppProcess process;
     private final List<ClientException> failures = new ArrayList<>();
@@ -24,10 +24,10 @@ public final class GuestApp implements App {
     private int sent;
     private int acknowledged;
 
-    public GuestApp(Stage stage, Founders.App identity) {
-        this.stage = stage;
+    public GuestApp(SimulatedGroup simulatedGroup, SimulatedMembers.App identity) {
+        this.simulatedGroup = simulatedGroup;
         id = identity.credential().app();
-        process = new AppProcess(stage, identity, ClientOptions.DEFAULT);
+        process = new AppProcess(simulatedGroup, identity, ClientOptions.DEFAULT);
     }
 
     public AppId id() {
@@ -36,7 +36,7 @@ public final class GuestApp implements App {
 
     public void publish(Topic topic, int partitionIndex) {
         var publication = new Publication(id.name() + " " + sent++, topic, partitionIndex, 10);
-        AppAudit audit = stage.auditor().apps();
+        AppAudit audit = simulatedGroup.auditor().apps();
         process.use(client -> {
             PublisherEngine publisher =
                     engine != null ? engine : client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
@@ -54,8 +54,10 @@ public final class GuestApp implements App {
 
     private void onFailure(Publication publication, ClientException failure) {
         switch (failure.failure()) {
-            case FORBIDDEN, REVOKED, NO_SUCH_TOPIC -> stage.auditor().rights().onForbidden(id, publication.partition());
-            case RECEIPT_EXPIRED -> stage.auditor().apps().onExpired(publication.text, publication.partition());
+            case FORBIDDEN, REVOKED, NO_SUCH_TOPIC ->
+                simulatedGroup.auditor().rights().onForbidden(id, publication.partition());
+            case RECEIPT_EXPIRED ->
+                simulatedGroup.auditor().apps().onExpired(publication.text, publication.partition());
             default -> process.onUnexpected(failure);
         }
         failures.add(failure);

@@ -22,15 +22,15 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.invariant.AppAudit;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Fault;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
-public final class PublisherApp implements App {
-    private final Stage stage;
+public final class PublisherApp implements SimulatedApp {
+    private final SimulatedGroup simulatedGroup;
     private final AppAudit audit;
-    private final Founders.App identity;
+    private final SimulatedMembers.App identity;
     private final ClientOptions options;
     private final boolean keepsAnOutbox;
     private final Map<Integer, List<Publication>> byPartition = new TreeMap<>();
@@ -42,13 +42,17 @@ public final class PublisherApp implements App {
     private boolean isBehindAnEarlierRun;
 
     /** @param keepsAnOutbox if so, it knows each message's sequence number, and resends under it */
-    public PublisherApp(Stage stage, Founders.App identity, ClientOptions options, boolean keepsAnOutbox) {
-        this.stage = stage;
-        this.audit = stage.auditor().apps();
+    public PublisherApp(
+            SimulatedGroup simulatedGroup,
+            SimulatedMembers.App identity,
+            ClientOptions options,
+            boolean keepsAnOutbox) {
+        this.simulatedGroup = simulatedGroup;
+        this.audit = simulatedGroup.auditor().apps();
         this.identity = identity;
         this.options = options;
         this.keepsAnOutbox = keepsAnOutbox;
-        process = new AppProcess(stage, identity, options);
+        process = new AppProcess(simulatedGroup, identity, options);
     }
 
     public AppId id() {
@@ -82,7 +86,7 @@ public final class PublisherApp implements App {
                 .filter(Publication::isAcknowledged)
                 .toList();
         if (!old.isEmpty()) {
-            resend(stage.dice().oneOf(old));
+            resend(simulatedGroup.dice().oneOf(old));
         }
     }
 
@@ -119,7 +123,7 @@ public final class PublisherApp implements App {
     }
 
     private void onReceipt(Publication publication, Receipt receipt) {
-        stage.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
+        simulatedGroup.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
         audit.onAcknowledged(publication.text, publication.partition(), receipt);
         publication.receipt = receipt;
         waiting.remove(publication);
@@ -148,10 +152,10 @@ public final class PublisherApp implements App {
 
     @Override
     public void restart() {
-        stage.world().record(Fault.APP_RESTART, process);
+        simulatedGroup.world().record(Accident.APP_RESTART, process);
         latestDateMillis = Math.max(latestDateMillis, process.dateMillis());
         process.kill();
-        process = new AppProcess(stage, identity, options);
+        process = new AppProcess(simulatedGroup, identity, options);
         isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
         engine = null;
         List<Publication> unacknowledged = List.copyOf(waiting);

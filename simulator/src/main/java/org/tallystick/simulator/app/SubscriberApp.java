@@ -16,28 +16,29 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.invariant.AppAudit;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Fault;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Reads every partition of a topic, and after a restart goes on from its saved positions. */
-public final class SubscriberApp implements App {
-    private final Stage stage;
+public final class SubscriberApp implements SimulatedApp {
+    private final SimulatedGroup simulatedGroup;
     private final AppAudit audit;
-    private final Founders.App identity;
+    private final SimulatedMembers.App identity;
     private final ClientOptions options;
     private final Topic topic;
     private final Map<Integer, Position> positions = new HashMap<>();
     private final List<Message> received = new ArrayList<>();
     private AppProcess process;
 
-    public SubscriberApp(Stage stage, Founders.App identity, ClientOptions options, Topic topic) {
-        this.stage = stage;
-        this.audit = stage.auditor().apps();
+    public SubscriberApp(
+            SimulatedGroup simulatedGroup, SimulatedMembers.App identity, ClientOptions options, Topic topic) {
+        this.simulatedGroup = simulatedGroup;
+        this.audit = simulatedGroup.auditor().apps();
         this.identity = identity;
         this.options = options;
         this.topic = topic;
-        process = new AppProcess(stage, identity, options);
+        process = new AppProcess(simulatedGroup, identity, options);
         subscribe();
     }
 
@@ -48,7 +49,7 @@ public final class SubscriberApp implements App {
             public void onMessage(Message message) {
                 int index = message.partition();
                 long expected = nextOffset(index);
-                stage.world().after(0, () -> audit.onDelivered(topic.partitionId(index), expected, message));
+                simulatedGroup.world().after(0, () -> audit.onDelivered(topic.partitionId(index), expected, message));
                 positions.put(index, message.positionAfter());
                 received.add(message);
             }
@@ -57,13 +58,13 @@ public final class SubscriberApp implements App {
             public void onGap(Gap gap) {
                 int index = gap.topicPartition().partition();
                 long expected = nextOffset(index);
-                stage.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
+                simulatedGroup.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
                 positions.put(index, gap.resumeAt());
             }
 
             @Override
             public void onError(ClientException error) {
-                stage.world().after(0, () -> run.onUnexpected(error));
+                simulatedGroup.world().after(0, () -> run.onUnexpected(error));
             }
         };
         run.use(client -> {
@@ -77,7 +78,7 @@ public final class SubscriberApp implements App {
 
     private Start startOf(int index) {
         Position saved = positions.get(index);
-        return saved == null || stage.dice().nextBoolean()
+        return saved == null || simulatedGroup.dice().nextBoolean()
                 ? Start.offset(nextOffset(index))
                 : Position.decode(saved.encode());
     }
@@ -99,9 +100,9 @@ public final class SubscriberApp implements App {
 
     @Override
     public void restart() {
-        stage.world().record(Fault.APP_RESTART, process);
+        simulatedGroup.world().record(Accident.APP_RESTART, process);
         process.kill();
-        process = new AppProcess(stage, identity, options);
+        process = new AppProcess(simulatedGroup, identity, options);
         subscribe();
     }
 

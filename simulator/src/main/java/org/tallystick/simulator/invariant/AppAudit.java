@@ -21,7 +21,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -40,8 +40,8 @@ public final class AppAudit {
     }
 
     private final World world;
-    private final Cast cast;
-    private final Chronicle chronicle;
+    private final HonestMembers honestMembers;
+    private final MessageRecord messageRecord;
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
     private final Set<AppId> honestApps = new HashSet<>();
@@ -50,11 +50,11 @@ public final class AppAudit {
     private final Map<Lane, Long> lastNumber = new HashMap<>();
     private final Map<Integer, List<Logged>> logs = new HashMap<>();
 
-    AppAudit(World world, Cast cast, Chronicle chronicle) {
-        this.chronicle = chronicle;
+    AppAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord) {
+        this.messageRecord = messageRecord;
         this.world = world;
-        this.cast = cast;
-        lastVoteMicros = new long[cast.size()];
+        this.honestMembers = honestMembers;
+        lastVoteMicros = new long[honestMembers.size()];
     }
 
     public void onSent(PublisherId publisher, String text) {
@@ -84,7 +84,7 @@ public final class AppAudit {
     private void checkLogged(Lane lane, String text) {
         Sent original = sent.get(text);
         if (original == null) {
-            throw new Violation(Invariant.P6_NO_FORGERY, "nobody sent '" + text + "'", null);
+            throw new InvariantViolation(Invariant.P6_NO_FORGERY, "nobody sent '" + text + "'", null);
         }
         Invariant.P4_EXACTLY_ONCE.require(logged.add(text), () -> "'" + text + "' is in the log twice");
         Invariant.P6_NO_FALSE_FAILURE.require(!disowned.contains(text), () -> "'" + text + "' failed, yet is logged");
@@ -105,7 +105,7 @@ public final class AppAudit {
                 () -> "'" + text + "' got a false " + receipt);
         long sentAt = Objects.requireNonNull(sent.get(text)).atMicros;
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
-                cast.isQuorumWithLiars(cast.honest().stream()
+                honestMembers.isQuorumWithLiars(honestMembers.honest().stream()
                         .filter(member -> lastVoteMicros[member] > sentAt)
                         .count()),
                 () -> "too few members have voted since '" + text + "' was sent");
@@ -142,7 +142,7 @@ public final class AppAudit {
     /** Whatever a member says, a start by time or at the earliest message skips none that is kept. */
     public void onStarted(int partition, Start start, long offset) {
         Logged first = at(partition, offset);
-        Logged skipped = offset > chronicle.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
+        Logged skipped = offset > messageRecord.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
                 start instanceof Start.Time(long millis)
                         ? first != null
@@ -159,7 +159,7 @@ public final class AppAudit {
                 from == expectedOffset && to > from,
                 () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                to <= chronicle.trimmedOffsets(partition),
+                to <= messageRecord.trimmedOffsets(partition),
                 () -> "a subscriber skipped to offset " + to + " of partition " + partition);
         world.coverage().count(Milestone.GAP_REPORTED);
     }
@@ -168,7 +168,7 @@ public final class AppAudit {
     public void onExpired(String text, int partition) {
         Invariant.P1_RECEIPT_IS_TRUE.require(
                 logs.getOrDefault(partition, List.of()).stream()
-                        .limit(chronicle.trimmedOffsets(partition))
+                        .limit(messageRecord.trimmedOffsets(partition))
                         .anyMatch(entry -> honestApps.contains(entry.publisher.app())
                                 && textOf(entry.record).equals(text)),
                 () -> "'" + text + "' is said to have expired");
@@ -178,7 +178,7 @@ public final class AppAudit {
     public void requireTrimmedSliceOf(PublisherId publisher, int partition) {
         Invariant.P6_NO_FALSE_FAILURE.require(
                 logs.getOrDefault(partition, List.of()).stream()
-                        .limit(chronicle.trimmedOffsets(partition))
+                        .limit(messageRecord.trimmedOffsets(partition))
                         .anyMatch(entry -> entry.publisher.equals(publisher)),
                 () -> "an outcome is called unknown, though partition " + partition
                         + " has trimmed nothing of its publisher");
@@ -186,7 +186,8 @@ public final class AppAudit {
 
     public void onMemberLeft(MemberChange change) {
         boolean isAccused = change.reason() == MemberChange.Reason.LYING;
-        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(!isAccused || !cast.isHonest(change.member()), change::toString);
+        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(
+                !isAccused || !honestMembers.isHonest(change.member()), change::toString);
         world.coverage().count(isAccused ? Milestone.CLIENT_CAUGHT_A_LIE : Milestone.CLIENT_CHANGED_MEMBER);
     }
 

@@ -84,7 +84,7 @@ public enum Invariant {
 
     public void require(boolean holds, Supplier<String> details) {
         if (!holds) {
-            throw new Violation(this, details.get(), null);
+            throw new InvariantViolation(this, details.get(), null);
         }
     }
 }

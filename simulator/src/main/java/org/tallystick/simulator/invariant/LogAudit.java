@@ -17,9 +17,9 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
 /** Checks each batch as it is certified, against the one log that all must share. */
@@ -27,17 +27,17 @@ final class LogAudit {
     private record Lane(PublisherId publisher, int partition) {}
 
     private final World world;
-    private final Cast cast;
-    private final Chronicle chronicle;
+    private final HonestMembers honestMembers;
+    private final MessageRecord messageRecord;
     private final Map<Lane, SliceHeader> latest = new HashMap<>();
     private final Catalog catalog;
     private long latestDateAllowed;
 
-    LogAudit(World world, Cast cast, Chronicle chronicle, Roster roster) {
+    LogAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord, Roster roster) {
         catalog = new Catalog(roster);
         this.world = world;
-        this.cast = cast;
-        this.chronicle = chronicle;
+        this.honestMembers = honestMembers;
+        this.messageRecord = messageRecord;
     }
 
     int groupOf(int partition) {
@@ -60,7 +60,7 @@ final class LogAudit {
 
     /** Returns the batches that nobody had certified before. */
     List<Batch> onCertified(int member, CertifiedRange range) {
-        List<Batch> log = chronicle.log(range.partition());
+        List<Batch> log = messageRecord.log(range.partition());
         Batch parent = log.isEmpty() ? null : log.getLast();
         var fresh = new ArrayList<Batch>();
         for (Batch batch : range.batches()) {
@@ -68,17 +68,18 @@ final class LogAudit {
             Invariant.P2_ONE_LOG.require(
                     isFresh
                             ? follows(parent, batch.header())
-                            : chronicle.isCertified(batch.partition(), batch.height(), batch.hash()),
-                    () -> cast.nameOf(member) + " certified " + Describe.batch(batch) + ", which is not on the chain");
+                            : messageRecord.isCertified(batch.partition(), batch.height(), batch.hash()),
+                    () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(batch)
+                            + ", which is not on the chain");
             if (isFresh) {
                 checkContents(batch);
                 world.coverage().count(Milestone.BATCH_CERTIFIED);
-                chronicle.add(batch);
+                messageRecord.add(batch);
                 fresh.add(batch);
                 parent = batch;
             }
         }
-        chronicle.certify(range);
+        messageRecord.certify(range);
         return fresh;
     }
 
@@ -98,7 +99,9 @@ final class LogAudit {
         Invariant.NO_FALSE_DATE.require(
                 batch.header().timeMillis() <= latestDateAllowed
                         && batch.header().governanceHeight()
-                                <= chronicle.log(Catalog.GOVERNANCE_PARTITION).size(),
+                                <= messageRecord
+                                        .log(Catalog.GOVERNANCE_PARTITION)
+                                        .size(),
                 () -> "certified " + batch.header());
         boolean isGovernance = batch.partition() == Catalog.GOVERNANCE_PARTITION;
         if (isGovernance) {
@@ -111,17 +114,17 @@ final class LogAudit {
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             Invariant.SIGNED_WHERE_PROMISED.require(
-                    !mustBeSigned || !chronicle.isUnsigned(slice.digest()),
-                    () -> Describe.slice(header) + " has a bad signature");
+                    !mustBeSigned || !messageRecord.isUnsigned(slice.digest()),
+                    () -> TraceFormat.slice(header) + " has a bad signature");
             Invariant.P6_NO_FORGERY.require(
-                    chronicle.admissionOf(slice).isPresent(), () -> Describe.slice(header) + " was never sent");
+                    messageRecord.admissionOf(slice).isPresent(), () -> TraceFormat.slice(header) + " was never sent");
             SliceHeader before = latest.put(new Lane(header.publisher(), header.partition()), header);
             long expected = before == null ? 0 : before.firstSequence() + before.count();
             Invariant.P4_EXACTLY_ONCE.require(
-                    header.firstSequence() >= expected, () -> Describe.slice(header) + " is in the log twice");
+                    header.firstSequence() >= expected, () -> TraceFormat.slice(header) + " is in the log twice");
             Invariant.P2_PUBLISHER_ORDER.require(
                     header.firstSequence() == expected && (before == null || header.session() >= before.session()),
-                    () -> Describe.slice(header) + " is logged where number " + expected + " belongs");
+                    () -> TraceFormat.slice(header) + " is logged where number " + expected + " belongs");
         }
     }
 
@@ -131,12 +134,13 @@ final class LogAudit {
             return;
         }
         Invariant.P2_ONE_LOG.require(
-                chronicle.isCertified(head.partition(), head.height(), head.hash()),
-                () -> cast.nameOf(member) + " recovered " + head);
+                messageRecord.isCertified(head.partition(), head.height(), head.hash()),
+                () -> honestMembers.nameOf(member) + " recovered " + head);
         List<SequenceEntry> expected =
-                SequenceModel.after(chronicle.log(head.partition()).subList(0, (int) head.height()));
+                SequenceModel.after(messageRecord.log(head.partition()).subList(0, (int) head.height()));
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
                 expected.equals(found.sequences().entries()),
-                () -> cast.nameOf(member) + " recovered wrong sequence numbers for partition " + head.partition());
+                () -> honestMembers.nameOf(member) + " recovered wrong sequence numbers for partition "
+                        + head.partition());
     }
 }

@@ -14,24 +14,24 @@ import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Describe;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
 /** Checks each certified checkpoint against the whole log, which only the simulator still has. */
 final class RetentionAudit {
     private final World world;
-    private final Chronicle chronicle;
+    private final MessageRecord messageRecord;
     private final Catalog catalog;
     private long leastDateErrorMillis;
     private long greatestDateErrorMillis;
 
-    RetentionAudit(World world, Founders founders, Chronicle chronicle) {
+    RetentionAudit(World world, SimulatedMembers simulatedMembers, MessageRecord messageRecord) {
         this.world = world;
-        this.chronicle = chronicle;
-        catalog = new Catalog(founders.roster());
+        this.messageRecord = messageRecord;
+        catalog = new Catalog(simulatedMembers.roster());
     }
 
     void onHonestClock(long dateMillis) {
@@ -49,12 +49,12 @@ final class RetentionAudit {
             return;
         }
         world.coverage().count(Milestone.CHECKPOINT_CERTIFIED);
-        List<Batch> before = chronicle.log(batch.partition()).subList(0, (int) batch.height() - 1);
+        List<Batch> before = messageRecord.log(batch.partition()).subList(0, (int) batch.height() - 1);
         Invariant.CHECKPOINTS_ARE_TRUE.require(
                 checkpoint.here().height() == before.size()
                         && describes(checkpoint.here(), before)
                         && describes(checkpoint.start(), before),
-                () -> Describe.batch(batch) + " holds " + checkpoint);
+                () -> TraceFormat.batch(batch) + " holds " + checkpoint);
         checkTrim(batch, before, (int) checkpoint.start().height());
         List<SequenceEntry> rows = SequenceModel.after(before);
         checkpoint.removal().rows().stream()
@@ -71,7 +71,7 @@ final class RetentionAudit {
                 key.expiresAtMillis() <= header.timeMillis() - RowRemoval.GRACE_MILLIS
                         || catalog.publisherRules().endedAt(key) <= header.governanceHeight()
                         || isTopicDeleted,
-                () -> Describe.batch(checkpoint) + " removes the row of an ID that has not ended: " + key);
+                () -> TraceFormat.batch(checkpoint) + " removes the row of an ID that has not ended: " + key);
     }
 
     /** The snapshot itself was checked when its checkpoint was certified. */
@@ -106,7 +106,7 @@ final class RetentionAudit {
             youngest--;
         }
         // What an earlier checkpoint dropped was judged then, perhaps under a shorter retention.
-        long droppedBefore = chronicle
+        long droppedBefore = messageRecord
                 .trimPoint(checkpoint.partition(), before.size())
                 .map(ChainHead::height)
                 .orElse(0L);
@@ -118,12 +118,12 @@ final class RetentionAudit {
                 .map(history ->
                         history.at(checkpoint.header().governanceHeight()).retention())
                 .orElse(Retention.FOREVER);
-        long ageMillis = world.trueDateMillis() - chronicle.firstSeenMillis(dropped);
+        long ageMillis = world.trueDateMillis() - messageRecord.firstSeenMillis(dropped);
         long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
                 ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis()
                         || bytesKept >= retention.bytes(),
-                () -> Describe.batch(checkpoint) + " drops " + Describe.batch(dropped) + " after " + ageMillis
+                () -> TraceFormat.batch(checkpoint) + " drops " + TraceFormat.batch(dropped) + " after " + ageMillis
                         + " ms and " + bytesKept + " bytes, under " + retention);
         world.coverage().count(bytesKept >= retention.bytes() ? Milestone.TRIMMED_BY_SIZE : Milestone.TRIMMED_BY_AGE);
     }

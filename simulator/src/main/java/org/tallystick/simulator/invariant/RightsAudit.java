@@ -14,9 +14,9 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Describe;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
 /** Checks that one group logs nothing that its publisher had no right to publish. */
@@ -25,16 +25,16 @@ public final class RightsAudit {
     private static final long GRACE_MILLIS = 3_600;
 
     private final World world;
-    private final Cast cast;
-    private final Chronicle chronicle;
+    private final HonestMembers honestMembers;
+    private final MessageRecord messageRecord;
     private final Catalog catalog;
     /** By member: since when its disk has held each governance height, from height 1 on. */
     private final List<List<Long>> heldSinceMillis = new ArrayList<>();
 
-    RightsAudit(World world, Cast cast, Chronicle chronicle, Roster roster) {
+    RightsAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord, Roster roster) {
         this.world = world;
-        this.cast = cast;
-        this.chronicle = chronicle;
+        this.honestMembers = honestMembers;
+        this.messageRecord = messageRecord;
         catalog = new Catalog(roster);
         roster.members().forEach(_ -> heldSinceMillis.add(new ArrayList<>()));
     }
@@ -59,7 +59,7 @@ public final class RightsAudit {
         for (Slice slice : batch.slices()) {
             SliceHeader header = slice.header();
             Invariant.ONLY_ALLOWED_PUBLISHERS.require(
-                    !forbids(header, named), () -> Describe.slice(header) + " is logged under height " + named);
+                    !forbids(header, named), () -> TraceFormat.slice(header) + " is logged under height " + named);
             long lostAt = latest().head().height();
             if (forbids(header, lostAt)) {
                 while (forbids(header, lostAt - 1)) {
@@ -67,9 +67,9 @@ public final class RightsAudit {
                 }
                 world.coverage().count(Milestone.LOGGED_WHILE_LOSING_THE_RIGHT);
                 Invariant.LOST_RIGHTS_STAY_LOST.require(
-                        cast.isQuorumWithLiars(
-                                honestUnawareOf(lostAt, chronicle.firstSeenMillis(batch) - GRACE_MILLIS)),
-                        () -> Describe.slice(header) + " was proposed long after its publisher had lost the right");
+                        honestMembers.isQuorumWithLiars(
+                                honestUnawareOf(lostAt, messageRecord.firstSeenMillis(batch) - GRACE_MILLIS)),
+                        () -> TraceFormat.slice(header) + " was proposed long after its publisher had lost the right");
             }
         }
     }
@@ -83,13 +83,13 @@ public final class RightsAudit {
         }
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
                 lastInForce == head
-                        || cast.isQuorumWithLiars(
-                                honestUnawareOf(lastInForce + 1, chronicle.firstSeenMillis(batch) - GRACE_MILLIS)),
-                () -> Describe.batch(batch) + " was proposed long after its retention had been replaced");
+                        || honestMembers.isQuorumWithLiars(
+                                honestUnawareOf(lastInForce + 1, messageRecord.firstSeenMillis(batch) - GRACE_MILLIS)),
+                () -> TraceFormat.batch(batch) + " was proposed long after its retention had been replaced");
     }
 
     private long honestUnawareOf(long height, long atMillis) {
-        return cast.honest().stream()
+        return honestMembers.honest().stream()
                 .map(heldSinceMillis::get)
                 .filter(since -> since.size() < height || since.get((int) height - 1) > atMillis)
                 .count();
@@ -125,7 +125,7 @@ public final class RightsAudit {
     }
 
     private Catalog latest() {
-        List<Batch> log = chronicle.log(Catalog.GOVERNANCE_PARTITION);
+        List<Batch> log = messageRecord.log(Catalog.GOVERNANCE_PARTITION);
         log.subList((int) catalog.head().height(), log.size()).forEach(catalog::apply);
         return catalog;
     }

@@ -56,7 +56,8 @@ public final class RosterAudit {
         try {
             return ByteReader.decode(link.encode(), EpochProof::read).extend(in(link.epoch() - 1));
         } catch (InvalidProofException e) {
-            throw new Violation(Invariant.ONE_CHAIN_OF_ROSTERS, who + " has no proof of epoch " + link.epoch(), e);
+            throw new InvariantViolation(
+                    Invariant.ONE_CHAIN_OF_ROSTERS, who + " has no proof of epoch " + link.epoch(), e);
         }
     }
 
@@ -80,7 +81,8 @@ public final class RosterAudit {
                             >= last.epoch(),
                     () -> who + " took a retired key's word for " + last);
         } catch (InvalidProofException e) {
-            throw new Violation(Invariant.RETIRED_KEYS_DECIDE_NOTHING, who + " has no certificate for " + last, e);
+            throw new InvariantViolation(
+                    Invariant.RETIRED_KEYS_DECIDE_NOTHING, who + " has no certificate for " + last, e);
         }
     }
 }

@@ -19,7 +19,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.world.MessageRecord;
 
 /** What one member's disk is known to hold, worked out from the records that it synced. */
 final class SyncedState {
@@ -37,7 +37,7 @@ final class SyncedState {
         Leaf lock;
     }
 
-    private final Chronicle chronicle;
+    private final MessageRecord messageRecord;
     private final Map<Integer, Partition> partitions = new TreeMap<>();
     private final Map<Integer, Long> witnessed = new HashMap<>();
     private final Set<Digest> held = new HashSet<>();
@@ -46,8 +46,8 @@ final class SyncedState {
 
     private long counter;
 
-    SyncedState(Chronicle chronicle, RecoveredState recovered) {
-        this.chronicle = chronicle;
+    SyncedState(MessageRecord messageRecord, RecoveredState recovered) {
+        this.messageRecord = messageRecord;
         counter = recovered.counter();
         recovered.witnessed().forEach(progress -> apply(new JournalRecord.Witnessed(progress)));
         for (RecoveredPartition found : recovered.partitions()) {
@@ -82,7 +82,7 @@ final class SyncedState {
     /** Call it at the end of a flush, because the lock that makes a batch needless may be written after the release. */
     Optional<Leaf> firstReleasedThatIsNeeded() {
         return released.stream()
-                .map(hash -> Leaf.of(0, chronicle.batch(hash).orElseThrow()))
+                .map(hash -> Leaf.of(0, messageRecord.batch(hash).orElseThrow()))
                 .filter(this::isNeeded)
                 .findFirst();
     }
@@ -91,7 +91,7 @@ final class SyncedState {
         Partition partition = partition(batch.partition());
         return batch.height() > partition.certifiedHeight
                 && Stream.of(partition.lock, partition.committed)
-                        .anyMatch(last -> last != null && chronicle.covers(last, batch));
+                        .anyMatch(last -> last != null && messageRecord.covers(last, batch));
     }
 
     void apply(JournalRecord record) {
@@ -99,7 +99,7 @@ final class SyncedState {
             case JournalRecord.Held(Batch batch) -> {
                 held.add(batch.hash());
                 released.remove(batch.hash());
-                chronicle.add(batch);
+                messageRecord.add(batch);
             }
             case JournalRecord.Prepared(Leaf leaf) -> partition(leaf.partition()).prepared = leaf;
             case JournalRecord.Committed(Leaf leaf) -> partition(leaf.partition()).committed = leaf;
@@ -141,7 +141,7 @@ final class SyncedState {
 
     boolean hasCommitted(Leaf leaf) {
         Leaf committed = partition(leaf.partition()).committed;
-        return hasCertified(leaf) || (committed != null && chronicle.covers(committed, leaf) && holds(leaf));
+        return hasCertified(leaf) || (committed != null && messageRecord.covers(committed, leaf) && holds(leaf));
     }
 
     private boolean holds(Leaf leaf) {
@@ -150,7 +150,7 @@ final class SyncedState {
 
     private boolean hasCertified(Leaf leaf) {
         return leaf.height() <= partition(leaf.partition()).certifiedHeight
-                && chronicle.isCertified(leaf.partition(), leaf.height(), leaf.batchHash());
+                && messageRecord.isCertified(leaf.partition(), leaf.height(), leaf.batchHash());
     }
 
     /** Names something that this state holds and a later one lacks. */

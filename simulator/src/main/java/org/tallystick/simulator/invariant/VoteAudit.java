@@ -14,10 +14,10 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.Succession;
-import org.tallystick.simulator.world.Chronicle;
-import org.tallystick.simulator.world.Describe;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 
 /** Checks the honest members' statements about one partition. Liars are taken to have voted for everything. */
@@ -45,8 +45,8 @@ final class VoteAudit {
         int asks;
     }
 
-    private final Cast cast;
-    private final Chronicle chronicle;
+    private final HonestMembers honestMembers;
+    private final MessageRecord messageRecord;
     private final World world;
     private final List<Voter> voters;
     private final NavigableMap<Long, Leaf> binding = new TreeMap<>();
@@ -54,18 +54,20 @@ final class VoteAudit {
     private final Map<Leaf, BitSet> preparers = new HashMap<>();
     private final Set<Leaf> decided = new LinkedHashSet<>();
 
-    VoteAudit(World world, Cast cast, Chronicle chronicle) {
+    VoteAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord) {
         this.world = world;
-        this.cast = cast;
-        this.chronicle = chronicle;
-        voters = IntStream.range(0, cast.size()).mapToObj(_ -> new Voter()).toList();
+        this.honestMembers = honestMembers;
+        this.messageRecord = messageRecord;
+        voters = IntStream.range(0, honestMembers.size())
+                .mapToObj(_ -> new Voter())
+                .toList();
     }
 
     void onProposal(int member, Leaf leaf) {
         Leaf first = voters.get(member).proposed.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
         Invariant.NO_RIVAL_PROPOSALS.require(
                 first == null || first.equals(leaf),
-                () -> cast.nameOf(member) + " proposed " + leaf + " after " + first);
+                () -> honestMembers.nameOf(member) + " proposed " + leaf + " after " + first);
     }
 
     void onVote(int member, Phase phase, Leaf leaf, long certifiedHeight) {
@@ -73,7 +75,8 @@ final class VoteAudit {
         Invariant.NO_VOTE_BELOW_A_REPORTED_VIEW.require(
                 phase == Phase.ATTEST || leaf.view() >= voter.reportedView,
                 () -> describe(member, phase, leaf) + " after reporting for view " + voter.reportedView);
-        if (phase != Phase.ATTEST || Succession.leader(leaf.partition(), leaf.view(), cast.size()) == member) {
+        if (phase != Phase.ATTEST
+                || LeaderSchedule.leader(leaf.partition(), leaf.view(), honestMembers.size()) == member) {
             Leaf first = voter.vouchedFor.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
             Invariant.NO_MEMBER_IS_FRAMED.require(
                     first == null || first.equals(leaf), () -> describe(member, phase, leaf) + " after " + first);
@@ -98,7 +101,7 @@ final class VoteAudit {
         if (inView.add(leaf)) {
             binding.headMap(leaf.view()).values().forEach(lock -> requireSurvival(lock, leaf));
             if (inView.stream().anyMatch(other -> other.height() == leaf.height() && !other.equals(leaf))) {
-                world.record(Milestone.RIVAL_BATCH_PREPARED, cast.nameOf(member));
+                world.record(Milestone.RIVAL_BATCH_PREPARED, honestMembers.nameOf(member));
             }
         }
     }
@@ -108,14 +111,14 @@ final class VoteAudit {
      * contradicts what it backed, and it goes on above both.
      */
     private boolean turnsToTheCertifiedChain(Leaf earlier, Leaf leaf, long certifiedHeight) {
-        List<Batch> log = chronicle.log(leaf.partition());
+        List<Batch> log = messageRecord.log(leaf.partition());
         // By the time of the sync, the leaf itself may be certified too.
         long height = Math.min(certifiedHeight, leaf.height() - 1);
         if (height == 0 || leaf.height() <= earlier.height()) {
             return false;
         }
         Leaf certified = Leaf.of(leaf.view(), log.get((int) height - 1));
-        return chronicle.covers(leaf, certified) && !chronicle.areOnOneChain(earlier, certified);
+        return messageRecord.covers(leaf, certified) && !messageRecord.areOnOneChain(earlier, certified);
     }
 
     private void onCommit(int member, Voter voter, Leaf leaf) {
@@ -124,15 +127,15 @@ final class VoteAudit {
             voter.lockOwed = leaf;
         }
         Invariant.COMMIT_FOLLOWS_A_QUORUM_OF_PREPARES.require(
-                cast.isQuorumWithLiars(
+                honestMembers.isQuorumWithLiars(
                         preparers.getOrDefault(leaf, new BitSet()).cardinality()),
                 () -> describe(member, Phase.COMMIT, leaf));
         int commits = countCommits(leaf);
-        if (cast.isQuorumWithLiars(commits)) {
+        if (honestMembers.isQuorumWithLiars(commits)) {
             decided.add(leaf);
         }
         // Had any f others been liars, their commits would now make a quorum, and no honest member could tell.
-        if (commits > cast.maxFaulty() && !SyncedState.reaches(binding.get(leaf.view()), leaf)) {
+        if (commits > honestMembers.maxFaulty() && !SyncedState.reaches(binding.get(leaf.view()), leaf)) {
             binding.put(leaf.view(), leaf);
             everPrepared.tailMap(leaf.view(), false).values().stream()
                     .flatMap(Set::stream)
@@ -142,22 +145,22 @@ final class VoteAudit {
 
     private void requireSurvival(Leaf lock, Leaf later) {
         Invariant.LOCKS_SURVIVE_VIEW_CHANGES.require(
-                chronicle.covers(later, lock),
-                () -> "f+1 honest members committed " + Describe.leaf(lock) + ", yet one prepared "
-                        + Describe.leaf(later));
+                messageRecord.covers(later, lock),
+                () -> "f+1 honest members committed " + TraceFormat.leaf(lock) + ", yet one prepared "
+                        + TraceFormat.leaf(later));
     }
 
     private int countCommits(Leaf leaf) {
         int count = 0;
-        for (int member : cast.honest()) {
+        for (int member : honestMembers.honest()) {
             Leaf highest = voters.get(member).committed.get(leaf.view());
-            count += highest != null && chronicle.covers(highest, leaf) ? 1 : 0;
+            count += highest != null && messageRecord.covers(highest, leaf) ? 1 : 0;
         }
         return count;
     }
 
     private boolean isDecided(Leaf leaf) {
-        return decided.contains(leaf) || decided.stream().anyMatch(other -> chronicle.covers(other, leaf));
+        return decided.contains(leaf) || decided.stream().anyMatch(other -> messageRecord.covers(other, leaf));
     }
 
     private Leaf higher(int member, Phase phase, @Nullable Leaf earlier, Leaf leaf) {
@@ -165,8 +168,8 @@ final class VoteAudit {
             return leaf;
         }
         Invariant.NO_CONFLICTING_VOTES.require(
-                chronicle.areOnOneChain(earlier, leaf),
-                () -> describe(member, phase, leaf) + " after " + Describe.leaf(earlier));
+                messageRecord.areOnOneChain(earlier, leaf),
+                () -> describe(member, phase, leaf) + " after " + TraceFormat.leaf(earlier));
         return leaf.height() > earlier.height() ? leaf : earlier;
     }
 
@@ -176,16 +179,17 @@ final class VoteAudit {
         voter.asks = second == voter.askingSecond ? voter.asks + 1 : 1;
         voter.askingSecond = second;
         Invariant.NO_STORM_OF_ASKS.require(
-                voter.asks <= MAX_ASKS_A_SECOND, () -> cast.nameOf(member) + " asks without end");
+                voter.asks <= MAX_ASKS_A_SECOND, () -> honestMembers.nameOf(member) + " asks without end");
     }
 
-    void onReport(int member, Statement.Report report) {
+    void onReport(int member, Statement.ViewChange viewChange) {
         Voter voter = voters.get(member);
         Leaf owed = voter.lockOwed;
         Invariant.REPORT_SHOWS_THE_LOCK.require(
-                owed == null || owed.view() >= report.view() || SyncedState.reaches(report.lock(), owed),
-                () -> cast.nameOf(member) + " reported " + Describe.leaf(report.lock()) + " after committing " + owed);
-        voter.reportedView = Math.max(voter.reportedView, report.view());
+                owed == null || owed.view() >= viewChange.view() || SyncedState.reaches(viewChange.lock(), owed),
+                () -> honestMembers.nameOf(member) + " reported " + TraceFormat.leaf(viewChange.lock())
+                        + " after committing " + owed);
+        voter.reportedView = Math.max(voter.reportedView, viewChange.view());
     }
 
     /** A damaged member may forget a lock that was never binding. Every other rule still applies to it. */
@@ -194,6 +198,6 @@ final class VoteAudit {
     }
 
     private String describe(int member, Phase phase, Leaf leaf) {
-        return cast.nameOf(member) + " sent " + phase + " for " + Describe.leaf(leaf);
+        return honestMembers.nameOf(member) + " sent " + phase + " for " + TraceFormat.leaf(leaf);
     }
 }

@@ -14,7 +14,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 
 /** Lies about the past, and plain noise. */
-final class CatchUpLies implements Tactics {
+final class CatchUpLies implements LieFamily {
     private static final int REMEMBERED_MESSAGES = 64;
 
     private final Liar liar;
@@ -51,7 +51,7 @@ final class CatchUpLies implements Tactics {
 
     /** A forgery, or a true range that was not asked for. */
     private CertifiedRange falsify(CertifiedRange range) {
-        List<CertifiedRange> others = gang.chronicle.ranges(range.partition());
+        List<CertifiedRange> others = gang.messageRecord.ranges(range.partition());
         return others.isEmpty() || gang.dice.nextBoolean()
                 ? gang.forger.altered(range, gang.dice.nextBoolean(), gang.members())
                 : gang.dice.oneOf(others);

@@ -12,7 +12,7 @@ import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A home node's lies to its clients. */
-final class ClientLies implements Tactics {
+final class ClientLies implements LieFamily {
     private final Liar liar;
     private final Conspiracy gang;
 
@@ -68,7 +68,7 @@ final class ClientLies implements Tactics {
                     ? List.of()
                     : List.of(new ToClient.Deliver(new CertifiedRange(rest, range.certificate())));
         }
-        List<CertifiedRange> earlier = gang.chronicle.ranges(range.partition());
+        List<CertifiedRange> earlier = gang.messageRecord.ranges(range.partition());
         if (!earlier.isEmpty() && liar.tells(Lie.DELIVERY_REPEATED)) {
             return List.of(deliver, new ToClient.Deliver(gang.dice.oneOf(earlier)));
         }
@@ -78,7 +78,7 @@ final class ClientLies implements Tactics {
     /** Claims that the slice is at another offset: within the true batch, or in one that only the liars certified. */
     private ToClient falsify(ToClient.Logged logged) {
         SliceProof real = logged.proof();
-        Batch batch = gang.chronicle.batch(real.batch().header().hash()).orElse(null);
+        Batch batch = gang.messageRecord.batch(real.batch().header().hash()).orElse(null);
         if (batch == null || gang.dice.nextBoolean()) {
             var shifted = new SliceProof(
                     real.header(), real.authorship(), real.recordsBefore() + 1, real.path(), real.batch());
@@ -92,7 +92,7 @@ final class ClientLies implements Tactics {
 
     /** The publisher's first slice, or none. */
     private @Nullable SliceProof olderThan(SliceProof latest) {
-        for (CertifiedRange range : gang.chronicle.ranges(latest.header().partition())) {
+        for (CertifiedRange range : gang.messageRecord.ranges(latest.header().partition())) {
             if (range.first().slices().stream()
                     .limit(1)
                     .anyMatch(slice ->

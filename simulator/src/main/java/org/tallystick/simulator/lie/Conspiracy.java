@@ -12,23 +12,23 @@ import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.simulator.invariant.RightsAudit;
 import org.tallystick.simulator.invariant.RosterAudit;
-import org.tallystick.simulator.machine.Machine;
-import org.tallystick.simulator.machine.Network;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Chronicle;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedNetwork;
 import org.tallystick.simulator.world.Dice;
-import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.Keyring;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** The lying members. They share their keys and their victims, and know all that has ever been sent. */
 public final class Conspiracy {
     final World world;
     final Dice dice;
-    final Founders founders;
-    final Chronicle chronicle;
+    final SimulatedMembers simulatedMembers;
+    final MessageRecord messageRecord;
     final RightsAudit rights;
-    final Network network;
+    final SimulatedNetwork simulatedNetwork;
     final Keyring keyring;
     final RosterAudit rosters;
     final Forger forger;
@@ -40,18 +40,18 @@ public final class Conspiracy {
     private List<Integer> victims = List.of();
     private boolean isLying = true;
 
-    public Conspiracy(Stage stage) {
-        world = stage.world();
-        dice = stage.dice();
-        founders = stage.founders();
-        chronicle = stage.chronicle();
-        network = stage.network();
-        rights = stage.auditor().rights();
-        keyring = stage.keyring();
-        rosters = stage.rosters();
-        forger = new Forger(founders, keyring, chronicle, dice);
-        signatures = stage.signatures();
-        rogueApp = new RogueApp(stage);
+    public Conspiracy(SimulatedGroup simulatedGroup) {
+        world = simulatedGroup.world();
+        dice = simulatedGroup.dice();
+        simulatedMembers = simulatedGroup.founders();
+        messageRecord = simulatedGroup.chronicle();
+        simulatedNetwork = simulatedGroup.network();
+        rights = simulatedGroup.auditor().rights();
+        keyring = simulatedGroup.keyring();
+        rosters = simulatedGroup.rosters();
+        forger = new Forger(simulatedMembers, keyring, messageRecord, dice);
+        signatures = simulatedGroup.signatures();
+        rogueApp = new RogueApp(simulatedGroup);
     }
 
     public RogueApp rogueApp() {
@@ -59,10 +59,10 @@ public final class Conspiracy {
     }
 
     /** Makes the machine tell each of these lies, at that share of its opportunities. */
-    public Liar recruit(Machine machine, Collection<Lie> lies, double eagerness) {
-        var liar = new Liar(this, machine, lies, eagerness);
+    public Liar recruit(SimulatedMachine simulatedMachine, Collection<Lie> lies, double eagerness) {
+        var liar = new Liar(this, simulatedMachine, lies, eagerness);
         liars.add(liar);
-        machine.setConduct(liar);
+        simulatedMachine.setConduct(liar);
         return liar;
     }
 
@@ -91,9 +91,9 @@ public final class Conspiracy {
     /** Tells a liar what a peer will make of a message. It lacks the peer's key for tags, so it goes by signatures. */
     Inspector inspectorAt(int peer, int liar) {
         return new Inspector(
-                new Seat(keyring.latest(), founders.group(), peer),
+                new Seat(keyring.latest(), simulatedMembers.group(), peer),
                 keyring::latest,
-                founders.nodeKeys(liar).agreement(),
+                simulatedMembers.nodeKeys(liar).agreement(),
                 signatures,
                 world::nowMicros);
     }

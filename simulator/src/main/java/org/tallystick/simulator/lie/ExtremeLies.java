@@ -18,7 +18,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.Waiting;
+import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -31,11 +31,11 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.world.World;
 
 /**
- * Well-formed messages with one extreme field, which a {@link Mutator} draws. They go in the place of the true message,
+ * Well-formed messages with one extreme field, which a {@link ExtremeValues} draws. They go in the place of the true message,
  * beside it, and in volleys among true messages about the same batches. A liar sends a peer only what passes inspection,
  * since nothing else reaches the replica.
  */
-final class ExtremeLies implements Tactics, Mutator.Keys {
+final class ExtremeLies implements LieFamily, ExtremeValues.Keys {
     /** Of all that a liar says. With more, its own node could not keep up with the others, and would have little to say. */
     private static final double SHARE_OF_MESSAGES = 0.15;
 
@@ -47,7 +47,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
 
     private final Liar liar;
     private final Conspiracy gang;
-    private final Mutator mutator;
+    private final ExtremeValues extremeValues;
     private final Map<Integer, Inspector> inspectors = new HashMap<>();
     /** One of each kind, so that a rare kind is tried as often as a common one. */
     private final Map<Class<?>, PeerMessage> latestByKind = new LinkedHashMap<>();
@@ -60,7 +60,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
     ExtremeLies(Liar liar) {
         this.liar = liar;
         this.gang = liar.gang;
-        mutator = new Mutator(gang.dice, gang.founders.size(), this);
+        extremeValues = new ExtremeValues(gang.dice, gang.simulatedMembers.size(), this);
     }
 
     @Override
@@ -71,7 +71,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
             lastSaid = message;
             isSameForAll = gang.dice.nextBoolean();
             lastMutant = liar.wants(Lie.EXTREME_FIELD) && gang.dice.chance(shareOf(message))
-                    ? mutator.mutate(message, PeerMessage::read).orElse(null)
+                    ? extremeValues.mutate(message, PeerMessage::read).orElse(null)
                     : null;
         }
         PeerMessage mutant = lastMutant;
@@ -80,7 +80,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         }
         liar.told(Lie.EXTREME_FIELD);
         if (mutant instanceof Proposal proposal) {
-            gang.chronicle.add(proposal);
+            gang.messageRecord.add(proposal);
             gang.back(proposal.bundle());
         }
         return insteadOrBeside(message, mutant);
@@ -97,11 +97,11 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         latestByKind.put(message.getClass(), message);
         if (message instanceof Envelope envelope && liar.always(Lie.EXTREME_FIELD)) {
             for (Statement statement : envelope.statements()) {
-                if (statement instanceof Statement.Report report
-                        && !gang.chronicle.ranges(report.partition()).isEmpty()
+                if (statement instanceof Statement.ViewChange viewChange
+                        && !gang.messageRecord.ranges(viewChange.partition()).isEmpty()
                         && gang.world.nowMicros() - provokedAtMicros > MIN_GAP_MICROS) {
                     provokedAtMicros = gang.world.nowMicros();
-                    sendVolley(peer, messagesAbout(anyRangeOf(report.partition())));
+                    sendVolley(peer, messagesAbout(anyRangeOf(viewChange.partition())));
                 }
             }
         }
@@ -113,7 +113,8 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         if (!liar.wants(Lie.EXTREME_ANSWER) || !gang.dice.chance(2 * SHARE_OF_MESSAGES)) {
             return List.of(answer);
         }
-        return mutator.mutate(answer, ToClient::read)
+        return extremeValues
+                .mutate(answer, ToClient::read)
                 .filter(_ -> liar.told(Lie.EXTREME_ANSWER))
                 .map(mutant -> insteadOrBeside(answer, mutant))
                 .orElse(List.of(answer));
@@ -125,7 +126,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
 
     @Override
     public void improvise() {
-        List<Integer> partitions = gang.chronicle.partitions();
+        List<Integer> partitions = gang.messageRecord.partitions();
         if (partitions.isEmpty()) {
             return;
         }
@@ -139,14 +140,14 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
         if (liar.tells(Lie.EXTREME_REQUEST)) {
             List<ToNode> real = requestsAbout(anyRangeOf(gang.dice.oneOf(partitions)));
             var requests = new ArrayList<>(gang.dice.someOf(real, 0.3));
-            requests.addAll(mutator.mutants(real, MUTANTS_PER_VOLLEY / 2, ToNode::read));
+            requests.addAll(extremeValues.mutants(real, MUTANTS_PER_VOLLEY / 2, ToNode::read));
             gang.rogueApp().send(gang.dice.oneOf(liar.peers()), gang.dice.shuffled(requests));
         }
     }
 
     /** The ends of a log are its extremes. */
     private CertifiedRange anyRangeOf(int partition) {
-        List<CertifiedRange> ranges = gang.chronicle.ranges(partition);
+        List<CertifiedRange> ranges = gang.messageRecord.ranges(partition);
         return gang.dice.oneOf(List.of(ranges.getFirst(), ranges.getLast(), gang.dice.oneOf(ranges)));
     }
 
@@ -163,9 +164,9 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
                 new LockQuery(before),
                 new ViewQuery(partition),
                 new Rejoin(liar.boot(), List.of(partition)),
-                new Waiting(sign(gang.world.trueDateMillis(), 1)),
+                new WaitNotice(sign(gang.world.trueDateMillis(), 1)),
                 liar.invent(List.of(
-                        new Statement.Report(view + 1, range.certificate().leaf(), List.of()))));
+                        new Statement.ViewChange(view + 1, range.certificate().leaf(), List.of()))));
     }
 
     private List<ToNode> requestsAbout(CertifiedRange range) {
@@ -193,7 +194,7 @@ final class ExtremeLies implements Tactics, Mutator.Keys {
                 .filter(message -> passesInspection(peer, message))
                 .toList();
         var volley = new ArrayList<>(gang.dice.someOf(real, 0.7));
-        mutator.mutants(real, MUTANTS_PER_VOLLEY, PeerMessage::read).stream()
+        extremeValues.mutants(real, MUTANTS_PER_VOLLEY, PeerMessage::read).stream()
                 .filter(mutant -> passesInspection(peer, mutant) && liar.told(Lie.EXTREME_FIELD))
                 .forEachOrdered(volley::add);
         liar.sendTogether(peer, gang.dice.shuffled(volley));

@@ -13,10 +13,10 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Sends one honest member far more than it may hold for a liar, in valid slices of the largest size that never get logged. */
-final class FloodLies implements Tactics {
+final class FloodLies implements LieFamily {
     private static final int SLICES = 600;
     private static final int SLICES_AT_A_TIME = 25;
 
@@ -64,18 +64,18 @@ final class FloodLies implements Tactics {
     private PeerMessage proposalOf(Submission slice) {
         int partition = slice.header().partition();
         long view = liar.views().getOrDefault(partition, 0L);
-        while (Succession.leader(partition, view, gang.founders.size()) != liar.member()) {
+        while (LeaderSchedule.leader(partition, view, gang.simulatedMembers.size()) != liar.member()) {
             view++;
         }
-        List<Batch> log = gang.chronicle.log(partition);
+        List<Batch> log = gang.messageRecord.log(partition);
         ChainHead certified = log.isEmpty()
-                ? ChainHead.genesis(gang.founders.roster().exchange(), partition)
+                ? ChainHead.genesis(gang.simulatedMembers.roster().exchange(), partition)
                 : log.getLast().head();
         var term = new Term(partition, view);
-        long governanceHeight = gang.chronicle.log(0).size();
+        long governanceHeight = gang.messageRecord.log(0).size();
         Batch batch = Batch.after(
                 tips.getOrDefault(term, certified),
-                gang.founders.group(),
+                gang.simulatedMembers.group(),
                 gang.keyring.latest().lineage().epochAt(governanceHeight),
                 gang.world.trueDateMillis(),
                 governanceHeight,

@@ -8,7 +8,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
@@ -19,47 +19,48 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Endorsement;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.proof.WaitReport;
-import org.tallystick.simulator.world.Chronicle;
 import org.tallystick.simulator.world.Dice;
-import org.tallystick.simulator.world.Founders;
 import org.tallystick.simulator.world.Keyring;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Makes well-formed things that are not true. */
 final class Forger {
     static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
 
-    private final Founders founders;
+    private final SimulatedMembers simulatedMembers;
     private final Keyring keyring;
-    private final Chronicle chronicle;
+    private final MessageRecord messageRecord;
     private final Dice dice;
 
-    Forger(Founders founders, Keyring keyring, Chronicle chronicle, Dice dice) {
+    Forger(SimulatedMembers simulatedMembers, Keyring keyring, MessageRecord messageRecord, Dice dice) {
         this.keyring = keyring;
-        this.founders = founders;
-        this.chronicle = chronicle;
+        this.simulatedMembers = simulatedMembers;
+        this.messageRecord = messageRecord;
         this.dice = dice;
     }
 
     Envelope envelope(int liar, List<Statement> statements) {
         return Envelope.sign(
                 keyring.latest(),
-                founders.group(),
+                simulatedMembers.group(),
                 liar,
-                keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing(),
+                keyring.nodeKeys(keyring.latest(), simulatedMembers.group(), liar)
+                        .signing(),
                 statements);
     }
 
     WaitReport waitReport(int liar, long timeMillis, int waitMillis) {
-        SigningKey key =
-                keyring.nodeKeys(keyring.latest(), founders.group(), liar).signing();
-        return WaitReport.sign(keyring.latest(), founders.group(), liar, key, timeMillis, waitMillis);
+        SigningKey key = keyring.nodeKeys(keyring.latest(), simulatedMembers.group(), liar)
+                .signing();
+        return WaitReport.sign(keyring.latest(), simulatedMembers.group(), liar, key, timeMillis, waitMillis);
     }
 
     static ChainHead parentOf(Batch batch) {
@@ -132,14 +133,14 @@ final class Forger {
     }
 
     /** A fresh proposal's entry, with the real admissions. A slice that has none borrows {@code spare}. */
-    Proposal.Entry entry(long view, Batch batch, @Nullable Admission spare) {
-        var admissions = new ArrayList<Admission>();
+    Proposal.Entry entry(long view, Batch batch, @Nullable Authenticator spare) {
+        var admissions = new ArrayList<Authenticator>();
         for (Slice slice : batch.slices()) {
-            Admission admission = chronicle.admissionOf(slice).orElse(spare);
-            if (admission == null) {
+            Authenticator authenticator = messageRecord.admissionOf(slice).orElse(spare);
+            if (authenticator == null) {
                 return new Proposal.Entry(view, batch, List.of());
             }
-            admissions.add(admission);
+            admissions.add(authenticator);
         }
         return new Proposal.Entry(view, batch, admissions);
     }
@@ -147,17 +148,17 @@ final class Forger {
     /** The liars' own votes, repeated or relabelled to look like a quorum's, or else left as too few. */
     QuorumProof proof(Phase phase, Leaf leaf, List<Integer> liars) {
         var bundle = new Bundle(List.of(leaf));
-        var real = new ArrayList<Endorsement>();
+        var real = new ArrayList<StatementProof>();
         for (int liar : liars) {
             real.add(envelope(liar, List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL)))
                     .endorsementOf(0));
         }
-        int count = dice.chance(0.2) ? real.size() : founders.quorum();
+        int count = dice.chance(0.2) ? real.size() : simulatedMembers.quorum();
         boolean relabels = dice.nextBoolean();
         var votes = new ArrayList<SignedVote>();
         for (int i = 0; i < count; i++) {
-            Endorsement own = real.get(i % real.size());
-            votes.add(new SignedVote(LeafSet.ALL, relabels ? new Endorsement(i, own.path(), own.signature()) : own));
+            StatementProof own = real.get(i % real.size());
+            votes.add(new SignedVote(LeafSet.ALL, relabels ? new StatementProof(i, own.path(), own.signature()) : own));
         }
         return new QuorumProof(phase, leaf, bundle.pathOf(0), votes);
     }

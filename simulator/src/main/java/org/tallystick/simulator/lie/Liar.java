@@ -13,26 +13,26 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.simulator.machine.Conduct;
-import org.tallystick.simulator.machine.Machine;
+import org.tallystick.simulator.machine.Behaviour;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.World;
 
 /** One lying machine: its repertoire, and the families of tactics that act it out. */
-public final class Liar implements Conduct {
+public final class Liar implements Behaviour {
     private static final long IMPROVISING_GAP_MICROS = 400 * World.MILLISECOND;
 
     final Conspiracy gang;
     final VoteLies votes;
 
-    private final Machine machine;
+    private final SimulatedMachine simulatedMachine;
     private final Set<Lie> repertoire = new TreeSet<>();
     private final double eagerness;
-    private final List<Tactics> tactics;
+    private final List<LieFamily> tactics;
     private Statement.Progress progress = new Statement.Progress(0, 0);
 
-    Liar(Conspiracy gang, Machine machine, Collection<Lie> lies, double eagerness) {
+    Liar(Conspiracy gang, SimulatedMachine simulatedMachine, Collection<Lie> lies, double eagerness) {
         this.gang = gang;
-        this.machine = machine;
+        this.simulatedMachine = simulatedMachine;
         this.eagerness = eagerness;
         repertoire.addAll(lies);
         votes = new VoteLies(this);
@@ -45,10 +45,10 @@ public final class Liar implements Conduct {
                 votes,
                 new CatchUpLies(this),
                 new ClientLies(this),
-                new Thieves(this),
+                new RetiredKeyLies(this),
                 new FloodLies(this),
                 new ExtremeLies(this));
-        gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(Tactics::improvise));
+        gang.world.repeat(IMPROVISING_GAP_MICROS, () -> true, () -> tactics.forEach(LieFamily::improvise));
     }
 
     /** Replaces the repertoire. */
@@ -73,7 +73,7 @@ public final class Liar implements Conduct {
 
     @Override
     public List<ToClient> tell(ToClient answer) {
-        return throughAll(answer, Tactics::tell);
+        return throughAll(answer, LieFamily::tell);
     }
 
     @Override
@@ -81,9 +81,9 @@ public final class Liar implements Conduct {
         return tactics.stream().allMatch(family -> family.heeds(request));
     }
 
-    private <T> List<T> throughAll(T message, BiFunction<Tactics, T, List<T>> step) {
+    private <T> List<T> throughAll(T message, BiFunction<LieFamily, T, List<T>> step) {
         List<T> messages = List.of(message);
-        for (Tactics family : tactics) {
+        for (LieFamily family : tactics) {
             var changed = new ArrayList<T>();
             messages.forEach(next -> changed.addAll(step.apply(family, next)));
             messages = changed;
@@ -96,12 +96,12 @@ public final class Liar implements Conduct {
     }
 
     int member() {
-        return machine.member();
+        return simulatedMachine.member();
     }
 
     /** The view of each partition, as its own replica sees it. */
     Map<Integer, Long> views() {
-        return new TreeMap<>(machine.views());
+        return new TreeMap<>(simulatedMachine.views());
     }
 
     /** For the lies that work only if they are told every time. */
@@ -119,7 +119,7 @@ public final class Liar implements Conduct {
     }
 
     boolean told(Lie lie) {
-        gang.world.record(lie, machine);
+        gang.world.record(lie, simulatedMachine);
         return true;
     }
 
@@ -135,7 +135,9 @@ public final class Liar implements Conduct {
     }
 
     List<Integer> peers() {
-        return gang.founders.members().stream().filter(peer -> peer != member()).toList();
+        return gang.simulatedMembers.members().stream()
+                .filter(peer -> peer != member())
+                .toList();
     }
 
     void send(int peer, PeerMessage message) {
@@ -143,20 +145,20 @@ public final class Liar implements Conduct {
     }
 
     void sendTogether(int peer, List<PeerMessage> messages) {
-        if (machine.isRunning()) {
-            gang.network.sendTogether(machine, peer, messages);
+        if (simulatedMachine.isRunning()) {
+            gang.simulatedNetwork.sendTogether(simulatedMachine, peer, messages);
         }
     }
 
     void sendBytes(int peer, byte[] bytes) {
-        if (machine.isRunning()) {
-            gang.network.send(machine, List.of(peer), bytes);
+        if (simulatedMachine.isRunning()) {
+            gang.simulatedNetwork.send(simulatedMachine, List.of(peer), bytes);
         }
     }
 
     void broadcast(PeerMessage message) {
-        if (machine.isRunning()) {
-            gang.network.send(machine, peers(), message.encode());
+        if (simulatedMachine.isRunning()) {
+            gang.simulatedNetwork.send(simulatedMachine, peers(), message.encode());
         }
     }
 }

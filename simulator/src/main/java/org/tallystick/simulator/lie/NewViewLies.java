@@ -22,7 +22,7 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.simulator.world.World;
 
 /** A new leader's lies about what its view inherits. */
-final class NewViewLies implements Tactics {
+final class NewViewLies implements LieFamily {
     private record Term(int partition, long view) {}
 
     /** What is said instead of a view's start, and the proposal that follows it in place of the honest ones. */
@@ -35,7 +35,7 @@ final class NewViewLies implements Tactics {
     private final Liar liar;
     private final Conspiracy gang;
     private final Map<Term, Plot> plots = new HashMap<>();
-    private final Map<Term, Map<Integer, Signed<Statement.Report>>> honestReports = new HashMap<>();
+    private final Map<Term, Map<Integer, Signed<Statement.ViewChange>>> honestReports = new HashMap<>();
 
     NewViewLies(Liar liar) {
         this.liar = liar;
@@ -46,10 +46,10 @@ final class NewViewLies implements Tactics {
     public List<PeerMessage> hear(int peer, PeerMessage message) {
         if (message instanceof Envelope envelope && !gang.members().contains(peer)) {
             for (int i = 0; i < envelope.statements().size(); i++) {
-                if (envelope.statements().get(i) instanceof Statement.Report report) {
+                if (envelope.statements().get(i) instanceof Statement.ViewChange viewChange) {
                     honestReports
-                            .computeIfAbsent(new Term(report.partition(), report.view()), _ -> new TreeMap<>())
-                            .put(peer, new Signed<>(report, envelope.endorsementOf(i)));
+                            .computeIfAbsent(new Term(viewChange.partition(), viewChange.view()), _ -> new TreeMap<>())
+                            .put(peer, new Signed<>(viewChange, envelope.endorsementOf(i)));
                 }
             }
         }
@@ -95,7 +95,7 @@ final class NewViewLies implements Tactics {
     }
 
     private Plot plotFor(NewView start) {
-        Batch base = gang.chronicle.batch(start.base().batchHash()).orElse(null);
+        Batch base = gang.messageRecord.batch(start.base().batchHash()).orElse(null);
         if (base == null) {
             return new Plot(start, null);
         }
@@ -108,9 +108,9 @@ final class NewViewLies implements Tactics {
             return new Plot(new NewView(start.view(), lower.leaf(), lower, start.reports()), rivalOf(base, start));
         }
         if (lower != null && liar.tells(Lie.NEW_VIEW_WITH_TOO_FEW_REPORTS)) {
-            List<Signed<Statement.Report>> reports = reportsUpTo(lower.leaf(), start);
+            List<Signed<Statement.ViewChange>> reports = reportsUpTo(lower.leaf(), start);
             // At times one is repeated, to look like a quorum.
-            for (int size = gang.dice.nextBoolean() ? gang.founders.quorum() : 0; reports.size() < size; ) {
+            for (int size = gang.dice.nextBoolean() ? gang.simulatedMembers.quorum() : 0; reports.size() < size; ) {
                 reports.add(reports.getFirst());
             }
             return new Plot(new NewView(start.view(), lower.leaf(), lower, reports), rivalOf(base, start));
@@ -118,7 +118,7 @@ final class NewViewLies implements Tactics {
         if (liar.tells(Lie.INHERITED_CHAIN_REPLACED)) {
             return new Plot(start, rivalOf(base, start));
         }
-        Batch parent = gang.chronicle.batch(base.header().parent()).orElse(null);
+        Batch parent = gang.messageRecord.batch(base.header().parent()).orElse(null);
         if (parent != null && liar.tells(Lie.INHERITED_CHAIN_CUT_SHORT)) {
             Proposal.Entry entry = gang.dice.nextBoolean()
                     ? new Proposal.Entry(start.view(), parent, List.of())
@@ -134,14 +134,14 @@ final class NewViewLies implements Tactics {
                 .map(signed -> signed.statement().lock())
                 .sorted(Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height))
                 .toList();
-        int needed = gang.founders.quorum() - gang.members().size();
+        int needed = gang.simulatedMembers.quorum() - gang.members().size();
         if (locks.size() < needed || !start.base().outranks(locks.get(needed - 1))) {
             return null;
         }
         Leaf lowest = locks.get(needed - 1);
         Batch dropped = base;
         while (dropped.height() > lowest.height() + 1) {
-            dropped = gang.chronicle.batch(dropped.header().parent()).orElseThrow();
+            dropped = gang.messageRecord.batch(dropped.header().parent()).orElseThrow();
         }
         var second = new NewView(start.view(), lowest, null, reportsUpTo(lowest, start));
         return new Plot(second, rivalOf(dropped, start), true);
@@ -153,7 +153,7 @@ final class NewViewLies implements Tactics {
     }
 
     private @Nullable QuorumProof proofOfParent(Batch base, long view) {
-        return gang.chronicle.ranges(base.partition()).stream()
+        return gang.messageRecord.ranges(base.partition()).stream()
                 .map(CertifiedRange::certificate)
                 .filter(proof -> proof.leaf().batchHash().equals(base.header().parent()))
                 .filter(proof -> proof.leaf().view() < view)
@@ -161,19 +161,20 @@ final class NewViewLies implements Tactics {
                 .orElse(null);
     }
 
-    private Collection<Signed<Statement.Report>> reportsFor(NewView start) {
+    private Collection<Signed<Statement.ViewChange>> reportsFor(NewView start) {
         return honestReports
                 .getOrDefault(new Term(start.partition(), start.view()), Map.of())
                 .values();
     }
 
     /** The liars' own reports, and the honest ones that do not give the game away. */
-    private List<Signed<Statement.Report>> reportsUpTo(Leaf base, NewView start) {
-        var reports = new ArrayList<Signed<Statement.Report>>();
+    private List<Signed<Statement.ViewChange>> reportsUpTo(Leaf base, NewView start) {
+        var reports = new ArrayList<Signed<Statement.ViewChange>>();
         for (int member : gang.members()) {
-            var report = new Statement.Report(start.view(), base, List.of());
+            var viewChange = new Statement.ViewChange(start.view(), base, List.of());
             reports.add(new Signed<>(
-                    report, gang.forger.envelope(member, List.of(report)).endorsementOf(0)));
+                    viewChange,
+                    gang.forger.envelope(member, List.of(viewChange)).endorsementOf(0)));
         }
         reportsFor(start).stream()
                 .filter(signed -> !signed.statement().lock().outranks(base))

@@ -20,12 +20,12 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.BundleId;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.world.World;
 
 /** A leader's lies. */
-final class ProposalLies implements Tactics {
+final class ProposalLies implements LieFamily {
     private static final List<Lie> CORRUPTIONS = List.of(
             Lie.FORGED_SLICE,
             Lie.FORGED_SLICE_CALLED_INHERITED,
@@ -102,7 +102,7 @@ final class ProposalLies implements Tactics {
 
     private Proposal backed(List<Proposal.Entry> entries) {
         var proposal = new Proposal(entries);
-        gang.chronicle.add(proposal);
+        gang.messageRecord.add(proposal);
         gang.back(proposal.bundle());
         return proposal;
     }
@@ -111,8 +111,9 @@ final class ProposalLies implements Tactics {
     private Proposal.Entry rivalOf(Proposal.Entry entry) {
         Batch batch = entry.batch();
         Digest parent = batch.header().parent();
-        Batch rivalParent =
-                gang.chronicle.isCertified(batch.partition(), batch.height() - 1, parent) ? null : rivals.get(parent);
+        Batch rivalParent = gang.messageRecord.isCertified(batch.partition(), batch.height() - 1, parent)
+                ? null
+                : rivals.get(parent);
         Batch rival = Forger.rival(batch, rivalParent == null ? Forger.parentOf(batch) : rivalParent.head());
         rivals.put(batch.hash(), rival);
         return gang.forger.entry(entry.view(), rival, null);
@@ -132,11 +133,17 @@ final class ProposalLies implements Tactics {
             case SKIPPED_SLICE -> withoutAPredecessor(real);
             case FALSE_DATE -> Forger.rebuild(real, parent, time + Forger.YEAR_MILLIS, real.slices());
             case FALSE_GOVERNANCE_HEIGHT ->
-                Batch.after(parent, gang.founders.group(), 0, time, gang.dice.nextBoolean() ? 0 : 1_000, real.slices());
+                Batch.after(
+                        parent,
+                        gang.simulatedMembers.group(),
+                        0,
+                        time,
+                        gang.dice.nextBoolean() ? 0 : 1_000,
+                        real.slices());
             case OLD_GOVERNANCE_HEIGHT ->
                 Batch.after(
                         parent,
-                        gang.founders.group(),
+                        gang.simulatedMembers.group(),
                         gang.keyring.latest().lineage().epochAt(real.header().governanceHeight() - 1),
                         time,
                         Math.max(0, real.header().governanceHeight() - 1),
@@ -155,25 +162,25 @@ final class ProposalLies implements Tactics {
                 : gang.forger.entry(
                         entry.view(),
                         corrupt,
-                        gang.chronicle.admissionOf(real.slices().getFirst()).orElse(null));
+                        gang.messageRecord.admissionOf(real.slices().getFirst()).orElse(null));
     }
 
     /** The slice is genuine and its publisher's next, so nothing but its rights can keep it out. */
     private Proposal.Entry withForbiddenSlice(Proposal.Entry entry) {
         Batch real = entry.batch();
-        List<Batch> log = gang.chronicle.log(real.partition());
+        List<Batch> log = gang.messageRecord.log(real.partition());
         Topic topic = gang.rights.topicOf(real.partition());
         if (topic == null || real.slices().isEmpty() || real.height() != log.size() + 1) {
             return entry;
         }
         long oldest =
                 log.isEmpty() ? topic.createdAtHeight() : log.getLast().header().governanceHeight();
-        return gang.chronicle.sentTo(real.partition()).reversed().stream()
+        return gang.messageRecord.sentTo(real.partition()).reversed().stream()
                 .filter(slice -> gang.rights.forbidsNow(slice.header()) && isNext(slice.header(), log, real))
                 .findFirst()
                 .map(slice -> Batch.after(
                         Forger.parentOf(real),
-                        gang.founders.group(),
+                        gang.simulatedMembers.group(),
                         real.header().epoch(),
                         real.header().timeMillis(),
                         oldest,
@@ -202,7 +209,7 @@ final class ProposalLies implements Tactics {
 
     /** Often a publisher's first slice, which is the one that a replica with no memory of it would take. */
     private @Nullable Batch withOldSlice(Batch real) {
-        List<Batch> log = gang.chronicle.log(real.partition()).stream()
+        List<Batch> log = gang.messageRecord.log(real.partition()).stream()
                 .filter(batch -> !batch.slices().isEmpty())
                 .toList();
         if (log.isEmpty()) {
@@ -231,7 +238,8 @@ final class ProposalLies implements Tactics {
             long view = entry.view();
             boolean waitsForItsTurn = gang.dice.nextBoolean();
             while (waitsForItsTurn
-                    && Succession.leader(entry.batch().partition(), view, gang.founders.size()) != liar.member()) {
+                    && LeaderSchedule.leader(entry.batch().partition(), view, gang.simulatedMembers.size())
+                            != liar.member()) {
                 view++;
             }
             liar.broadcast(backed(List.of(rivalOf(new Proposal.Entry(view, entry.batch(), List.of())))));

@@ -28,7 +28,7 @@ import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.ToClient;
 
 /** Lies about what has expired. */
-final class RetentionLies implements Tactics {
+final class RetentionLies implements LieFamily {
     private final Liar liar;
     private final Conspiracy gang;
     private final Map<BundleId, Proposal> falsified = new HashMap<>();
@@ -66,7 +66,7 @@ final class RetentionLies implements Tactics {
                 .map(entry -> new Proposal.Entry(entry.view(), falsify(entry.batch()), entry.admissions()))
                 .toList());
         if (!proposal.bundle().id().equals(honest.bundle().id())) {
-            gang.chronicle.add(proposal);
+            gang.messageRecord.add(proposal);
             gang.back(proposal.bundle());
         }
         return proposal;
@@ -106,7 +106,7 @@ final class RetentionLies implements Tactics {
     }
 
     private RowRemoval removalAfterAYear(Batch batch) {
-        return gang.chronicle.log(batch.partition()).reversed().stream()
+        return gang.messageRecord.log(batch.partition()).reversed().stream()
                 .flatMap(earlier -> Stream.ofNullable(earlier.checkpoint()))
                 .findFirst()
                 .map(Checkpoint::removal)
@@ -116,7 +116,7 @@ final class RetentionLies implements Tactics {
 
     /** What an honest replica would trim if the date were true: all that the last checkpoint of new records covered. */
     private Snapshot trimAfterAYear(Batch batch, Checkpoint real) {
-        List<Batch> log = gang.chronicle.log(batch.partition());
+        List<Batch> log = gang.messageRecord.log(batch.partition());
         for (int i = log.size() - 1; i > 0; i--) {
             Checkpoint mark = log.get(i).checkpoint();
             if (mark != null && !log.get(i - 1).slices().isEmpty()) {
@@ -167,14 +167,14 @@ final class RetentionLies implements Tactics {
         Batch last = withheld.last();
         var end = new Snapshot(last.head(), 0, last.hash(), 0, Accumulator.EMPTY_ROOT);
         var allGone = new Checkpoint(end, end, Retention.SHORTEST);
-        for (CertifiedRange range : gang.chronicle.ranges(last.partition()).reversed()) {
+        for (CertifiedRange range : gang.messageRecord.ranges(last.partition()).reversed()) {
             if (range.last().checkpoint() != null && gang.dice.nextBoolean()) {
                 CertifiedCheckpoint real =
                         CertifiedCheckpoint.of(range, range.batches().size() - 1);
                 return gang.dice.nextBoolean() ? real : new CertifiedCheckpoint(allGone, real.batch());
             }
         }
-        Batch forged = Batch.checkpointAfter(last.head(), gang.founders.group(), 0, 0, 0, allGone);
+        Batch forged = Batch.checkpointAfter(last.head(), gang.simulatedMembers.group(), 0, 0, 0, allGone);
         QuorumProof certificate = gang.forger.proof(Phase.ATTEST, Leaf.of(0, forged), gang.members());
         return CertifiedCheckpoint.of(new CertifiedRange(List.of(forged), certificate), 0);
     }

@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
 import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.TagKey;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -19,9 +19,9 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.simulator.machine.ClientConnection;
-import org.tallystick.simulator.machine.Stage;
-import org.tallystick.simulator.world.Founders;
+import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.machine.SimulatedGroup;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** A publisher with a real credential, which makes its own slices instead of using the client library. */
@@ -37,46 +37,47 @@ public final class RogueApp {
         public void onClosed(String reason) {}
     };
 
-    private final Stage stage;
-    private final Founders.App app;
+    private final SimulatedGroup simulatedGroup;
+    private final SimulatedMembers.App app;
     private final Map<Integer, RogueApp> cousins = new HashMap<>();
     private final List<TagKey> tagKeys = new ArrayList<>();
     private int instances;
 
-    RogueApp(Stage stage) {
-        this(stage, 0, "rogue");
+    RogueApp(SimulatedGroup simulatedGroup) {
+        this(simulatedGroup, 0, "rogue");
     }
 
-    private RogueApp(Stage stage, int issuer, String name) {
-        this.stage = stage;
-        app = stage.founders().app(issuer, name);
+    private RogueApp(SimulatedGroup simulatedGroup, int issuer, String name) {
+        this.simulatedGroup = simulatedGroup;
+        app = simulatedGroup.founders().app(issuer, name);
     }
 
     /** Aardvark's attack, by an app of {@code issuer}: a bad signature, under tags that are right only for some members. */
     public void publishUnsigned(int issuer, int partition, int home, List<Integer> favoured) {
-        RogueApp cousin = cousins.computeIfAbsent(issuer, _ -> new RogueApp(stage, issuer, "cousin"));
+        RogueApp cousin = cousins.computeIfAbsent(issuer, _ -> new RogueApp(simulatedGroup, issuer, "cousin"));
         cousin.send(home, cousin.unsigned(partition, favoured::contains));
-        stage.world().record(Lie.TAGS_FOR_SOME_ON_A_BAD_SIGNATURE, "rogue");
+        simulatedGroup.world().record(Lie.TAGS_FOR_SOME_ON_A_BAD_SIGNATURE, "rogue");
     }
 
     /** Sends a well-signed slice whose tags are right only for some members. */
     public void publishWithBadTags(int partition, int home) {
-        List<Integer> favoured = stage.dice().someOf(stage.founders().members(), 0.5);
+        List<Integer> favoured =
+                simulatedGroup.dice().someOf(simulatedGroup.founders().members(), 0.5);
         send(home, submission(instances++, partition, true, favoured::contains));
-        stage.world().record(Lie.BAD_TAGS, "rogue");
+        simulatedGroup.world().record(Lie.BAD_TAGS, "rogue");
     }
 
     /** Sends each of two members other bytes under one sequence number. */
     public void publishTwoVersions(int partition, int home, int otherHome) {
         send(home, submission(instances, partition, true, _ -> true));
         send(otherHome, submission(instances++, partition, true, _ -> true));
-        stage.world().record(Lie.TWO_SLICES_WITH_ONE_NUMBER, "rogue");
+        simulatedGroup.world().record(Lie.TWO_SLICES_WITH_ONE_NUMBER, "rogue");
     }
 
     /** For a lying member: a slice that only the members with a good tag can accept. */
     Submission unsigned(int partition, IntPredicate hasGoodTag) {
         Submission submission = submission(instances++, partition, false, hasGoodTag);
-        stage.chronicle().addUnsigned(submission);
+        simulatedGroup.chronicle().addUnsigned(submission);
         return submission;
     }
 
@@ -89,7 +90,7 @@ public final class RogueApp {
     Submission signed(SliceHeader header, Records records) {
         Submission submission = submission(header, records, true, _ -> true);
         if (header.publisher().app().equals(app.credential().app())) {
-            stage.chronicle().add(submission);
+            simulatedGroup.chronicle().add(submission);
         }
         return submission;
     }
@@ -99,13 +100,14 @@ public final class RogueApp {
     }
 
     void send(int home, List<ToNode> requests) {
-        var connection = new ClientConnection(stage, app.credential().app(), home, DEAF);
+        var connection =
+                new SimulatedConnection(simulatedGroup, app.credential().app(), home, DEAF);
         requests.forEach(connection::send);
-        stage.world().after(World.SECOND, connection::close);
+        simulatedGroup.world().after(World.SECOND, connection::close);
     }
 
     private Submission submission(int instance, int partition, boolean isSigned, IntPredicate hasGoodTag) {
-        Records records = Records.of(List.of(stage.dice().bytes(16)));
+        Records records = Records.of(List.of(simulatedGroup.dice().bytes(16)));
         return submission(headerOf(instance, partition, 0, records), records, isSigned, hasGoodTag);
     }
 
@@ -115,7 +117,7 @@ public final class RogueApp {
     }
 
     private Submission submission(SliceHeader header, Records records, boolean isSigned, IntPredicate hasGoodTag) {
-        Digest exchange = stage.founders().roster().exchange();
+        Digest exchange = simulatedGroup.founders().roster().exchange();
         Authorship authorship = Authorship.sign(
                         isSigned ? exchange : records.root(),
                         app.credential(),
@@ -123,19 +125,20 @@ public final class RogueApp {
                         List.of(header))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
-        Admission admission = Admission.of(tagKeys(), slice);
-        for (int member : stage.founders().members()) {
+        Authenticator authenticator = Authenticator.of(tagKeys(), slice);
+        for (int member : simulatedGroup.founders().members()) {
             if (!hasGoodTag.test(member)) {
-                admission.tags()[member * TagKey.TAG_BYTES] ^= 1;
+                authenticator.tags()[member * TagKey.TAG_BYTES] ^= 1;
             }
         }
-        return new Submission(slice, admission);
+        return new Submission(slice, authenticator);
     }
 
     private List<TagKey> tagKeys() {
         if (tagKeys.isEmpty()) {
-            Roster roster = stage.founders().roster();
-            for (NodeEntry node : roster.group(stage.founders().group()).nodes()) {
+            Roster roster = simulatedGroup.founders().roster();
+            for (NodeEntry node :
+                    roster.group(simulatedGroup.founders().group()).nodes()) {
                 tagKeys.add(app.keys()
                         .agreement()
                         .agree(

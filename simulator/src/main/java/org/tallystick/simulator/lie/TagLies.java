@@ -3,16 +3,16 @@ package org.tallystick.simulator.lie;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.message.Doubt;
+import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.ledger.log.Admission;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 
 /** Attacks on the rule that a tag may stand in for a signature. */
-final class TagLies implements Tactics {
+final class TagLies implements LieFamily {
     private static final int RELAYS_PER_VOLLEY = 8;
 
     private final Liar liar;
@@ -40,8 +40,8 @@ final class TagLies implements Tactics {
     }
 
     private static Proposal.Entry withoutTags(Proposal.Entry entry) {
-        List<Admission> bare =
-                entry.admissions().stream().map(Admission::withoutTags).toList();
+        List<Authenticator> bare =
+                entry.admissions().stream().map(Authenticator::withoutTags).toList();
         return new Proposal.Entry(entry.view(), entry.batch(), bare);
     }
 
@@ -65,7 +65,7 @@ final class TagLies implements Tactics {
         }
         if (liar.tells(Lie.FALSE_DOUBT)) {
             Slice slice = gang.dice.nextBoolean() ? real.slice() : gang.forger.altered(real.slice());
-            liar.broadcast(Doubt.of(slice, real.admission()));
+            liar.broadcast(BadSignature.of(slice, real.admission()));
         }
         if (liar.tells(Lie.BAD_SIGNATURES_RELAYED)) {
             for (int i = 0; i < RELAYS_PER_VOLLEY; i++) {

@@ -10,10 +10,10 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Lies about locks, and about whether a view should change. */
-final class ViewLies implements Tactics {
+final class ViewLies implements LieFamily {
     private static final long HIGHEST_VIEW = (1L << 62) - 1;
 
     private final Liar liar;
@@ -30,23 +30,24 @@ final class ViewLies implements Tactics {
             return List.of(message);
         }
         List<Statement> changed = envelope.statements().stream()
-                .map(statement -> statement instanceof Statement.Report report ? falsify(report) : statement)
+                .map(statement ->
+                        statement instanceof Statement.ViewChange viewChange ? falsify(viewChange) : statement)
                 .toList();
         return List.of(changed.equals(envelope.statements()) ? envelope : liar.sign(changed));
     }
 
-    private Statement falsify(Statement.Report report) {
-        int partition = report.partition();
+    private Statement falsify(Statement.ViewChange viewChange) {
+        int partition = viewChange.partition();
         if (liar.tells(Lie.LOCK_HIDDEN)) {
-            return new Statement.Report(report.view(), noLock(partition), report.echoes());
+            return new Statement.ViewChange(viewChange.view(), noLock(partition), viewChange.echoes());
         }
         if (liar.tells(Lie.LOCK_INVENTED)) {
             // Liars mostly invent the same lock, so that as many as possible vouch for it.
-            long view = Math.max(0, report.view() - (gang.dice.chance(0.25) ? 3 : 1));
-            var lock = new Leaf(partition, view, report.lock().height() + 1, new Digest(partition, view, 0, 0));
-            return new Statement.Report(report.view(), lock, report.echoes());
+            long view = Math.max(0, viewChange.view() - (gang.dice.chance(0.25) ? 3 : 1));
+            var lock = new Leaf(partition, view, viewChange.lock().height() + 1, new Digest(partition, view, 0, 0));
+            return new Statement.ViewChange(viewChange.view(), lock, viewChange.echoes());
         }
-        return report;
+        return viewChange;
     }
 
     private Leaf noLock(int partition) {
@@ -54,7 +55,8 @@ final class ViewLies implements Tactics {
                 partition,
                 0,
                 0,
-                ChainHead.genesis(gang.founders.roster().exchange(), partition).hash());
+                ChainHead.genesis(gang.simulatedMembers.roster().exchange(), partition)
+                        .hash());
     }
 
     /** Tells a member with amnesia that it may vote again in the present view. */
@@ -64,7 +66,8 @@ final class ViewLies implements Tactics {
             var echoes = List.of(new Statement.Echo(peer, rejoin.boot()));
             var reports = new ArrayList<Statement>();
             liar.views()
-                    .forEach((partition, view) -> reports.add(new Statement.Report(view, noLock(partition), echoes)));
+                    .forEach((partition, view) ->
+                            reports.add(new Statement.ViewChange(view, noLock(partition), echoes)));
             liar.send(peer, liar.invent(reports));
         }
         return List.of(message);
@@ -98,10 +101,11 @@ final class ViewLies implements Tactics {
 
     /** Resigns, without blame, in favour of the next liar in the order of succession, who may be itself. */
     private void passOn(int partition, long view) {
-        int size = gang.founders.size();
-        if (Succession.leader(partition, view, size) == liar.member() && liar.told(Lie.LEADERSHIP_PASSED_AMONG_LIARS)) {
+        int size = gang.simulatedMembers.size();
+        if (LeaderSchedule.leader(partition, view, size) == liar.member()
+                && liar.told(Lie.LEADERSHIP_PASSED_AMONG_LIARS)) {
             long next = view + 1;
-            while (!gang.members().contains(Succession.leader(partition, next, size))) {
+            while (!gang.members().contains(LeaderSchedule.leader(partition, next, size))) {
                 next++;
             }
             liar.broadcast(liar.invent(List.of(new Statement.AskView(partition, next, false))));

@@ -12,7 +12,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 
 /** A voter's lies. */
-final class VoteLies implements Tactics {
+final class VoteLies implements LieFamily {
     private final Liar liar;
     private final Conspiracy gang;
 

@@ -16,12 +16,12 @@ public final class Keyring {
     private Roster latest;
     private int leakedEpochs;
 
-    public Keyring(Founders founders) {
-        latest = founders.roster();
-        for (int member : founders.members()) {
-            authorities.put(founders.authority(member).verifyingKey(), founders.authority(member));
+    public Keyring(SimulatedMembers simulatedMembers) {
+        latest = simulatedMembers.roster();
+        for (int member : simulatedMembers.members()) {
+            authorities.put(simulatedMembers.authority(member).verifyingKey(), simulatedMembers.authority(member));
             for (int group = 0; group < latest.groups().size(); group++) {
-                PrivateKeys keys = founders.inGroup(group).nodeKeys(member);
+                PrivateKeys keys = simulatedMembers.inGroup(group).nodeKeys(member);
                 nodes.put(keys.signing().verifyingKey(), keys);
             }
         }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.KeyValueStore;
-import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.JournalRepair;
 
@@ -24,39 +24,45 @@ import org.tallystick.storage.journal.JournalRepair;
 public final class Archive {
     private final Disk disk;
     private final AppNumbers apps;
-    private final Spares spares;
+    private final SpareFiles spareFiles;
     private final KeyValueStore store;
     private final ArchiveIndex index;
-    private final Reclaimer reclaimer;
+    private final SpaceReclaimer spaceReclaimer;
     private final int fileBytes;
-    private final Keeping keeping;
+    private final KeepPolicy keepPolicy;
     private final DiskBudget budget;
-    private volatile @Nullable Filing filing;
+    private volatile @Nullable ArchiveWrite archiveWrite;
     private long nextFile;
 
-    private Archive(Disk disk, AppNumbers apps, Spares spares, KeyValueStore store, int fileBytes, Keeping keeping) {
-        this.keeping = keeping;
-        this.budget = new DiskBudget(keeping.diskBytesPerSecond(), 16L * fileBytes);
+    private Archive(
+            Disk disk,
+            AppNumbers apps,
+            SpareFiles spareFiles,
+            KeyValueStore store,
+            int fileBytes,
+            KeepPolicy keepPolicy) {
+        this.keepPolicy = keepPolicy;
+        this.budget = new DiskBudget(keepPolicy.diskBytesPerSecond(), 16L * fileBytes);
         this.fileBytes = fileBytes;
         this.disk = disk;
         this.apps = apps;
-        this.spares = spares;
+        this.spareFiles = spareFiles;
         this.store = store;
         this.index = new ArchiveIndex(store);
-        this.reclaimer = new Reclaimer(disk, index, this);
+        this.spaceReclaimer = new SpaceReclaimer(disk, index, this);
     }
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
     public static Archive open(
             Disk disk,
             AppNumbers apps,
-            Spares spares,
+            SpareFiles spareFiles,
             KeyValueStore store,
             int fileBytes,
-            Keeping keeping,
+            KeepPolicy keepPolicy,
             Consumer<String> notes)
             throws IOException {
-        var archive = new Archive(disk, apps, spares, store, fileBytes, keeping);
+        var archive = new Archive(disk, apps, spareFiles, store, fileBytes, keepPolicy);
         try {
             archive.nextFile = archive.index.nextFile();
         } catch (IOException e) {
@@ -88,28 +94,28 @@ public final class Archive {
     }
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
-    public synchronized void add(List<Arrival> arrivals, JournalSpan span) throws IOException {
+    public synchronized void add(List<IncomingBlock> arrivals, JournalSpan span) throws IOException {
         // A span is usually four files long. A long one shows that checkpoints do not keep up.
         boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
         // A short one would pin whole segments for the sake of a little data.
-        List<Arrival> staying =
-                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keeping, isTight);
+        List<IncomingBlock> staying =
+                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keepPolicy, isTight);
         var toCopy = new ArrayList<>(arrivals);
-        if (!staying.isEmpty() && KeptSegments.keep(disk, spares, nextFile, span)) {
-            adopt(Filing.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
-            Set<Arrival> done = Collections.newSetFromMap(new IdentityHashMap<>());
+        if (!staying.isEmpty() && KeptSegments.keep(disk, spareFiles, nextFile, span)) {
+            adopt(ArchiveWrite.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
+            Set<IncomingBlock> done = Collections.newSetFromMap(new IdentityHashMap<>());
             done.addAll(staying);
             toCopy.removeIf(done::contains);
         }
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new Filing(disk, spares, journal, apps, nextFile, toCopy, fileBytes);
+            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, toCopy, fileBytes);
             nextFile += files.fileCount();
-            filing = files;
+            archiveWrite = files;
             for (HistoryFile file : files.finish()) {
                 adopt(file);
             }
         } finally {
-            filing = null;
+            archiveWrite = null;
         }
         // Not needed for safety. It bounds the directories that a restart has to read.
         store.flush();
@@ -117,7 +123,7 @@ public final class Archive {
 
     /** Takes a share of the {@link #add} that is under way, if any. */
     public void help() throws IOException {
-        Filing files = filing;
+        ArchiveWrite files = archiveWrite;
         if (files != null) {
             files.work();
         }
@@ -160,10 +166,10 @@ public final class Archive {
     }
 
     /** Frees what the trim points allow. They must be durable already. It also sorts a file, if one waits and there is time. */
-    public synchronized void reclaim(TrimPoints trimmed) throws IOException {
-        spares.deleteUnwanted();
-        reclaimer.run(trimmed, nextFile);
-        reclaimer.sortNext(trimmed, budget);
+    public synchronized void reclaim(TrimState trimmed) throws IOException {
+        spareFiles.deleteUnwanted();
+        spaceReclaimer.run(trimmed, nextFile);
+        spaceReclaimer.sortNext(trimmed, budget);
     }
 
     /** It rises quickly and falls slowly. */
@@ -182,7 +188,7 @@ public final class Archive {
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
     public synchronized boolean checkNextDirectory(Consumer<String> notes) throws IOException {
-        return reclaimer.checkNextDirectory(notes);
+        return spaceReclaimer.checkNextDirectory(notes);
     }
 
     public <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {
@@ -206,17 +212,17 @@ public final class Archive {
     void retire(long number) throws IOException {
         String file = HistoryFile.NAMES.name(number);
         if (disk.exists(file) && disk.size(file) >= fileBytes / 2) {
-            spares.retire(file, Spares.Kind.HISTORY);
+            spareFiles.retire(file, SpareFiles.Kind.HISTORY);
         } else if (disk.exists(file)) {
             disk.delete(file);
             disk.syncFolder();
         }
-        KeptSegments.retire(disk, spares, number);
+        KeptSegments.retire(disk, spareFiles, number);
     }
 
     void adopt(HistoryFile file) throws IOException {
         long bytes = file.blocks().stream().mapToLong(BlockEntry::batchBytes).sum();
         long batches = file.blocks().stream().mapToLong(BlockEntry::batchCount).sum();
-        index.add(file, file.keptBytes() > 0 && bytes < batches * keeping.batchBytes());
+        index.add(file, file.keptBytes() > 0 && bytes < batches * keepPolicy.batchBytes());
     }
 }

@@ -23,7 +23,7 @@ final class ArchiveIndex {
     /** By partition, last height and file, the newest file first: a {@link BlockEntry}. */
     private static final char BLOCKS = 'B';
 
-    /** By the end of its lifetime, and its number: a file's {@link Inventory}. */
+    /** By the end of its lifetime, and its number: a file's {@link FileSummary}. */
     private static final char FILES = 'F';
 
     /** Keyed like {@link #FILES}: those whose batches stayed in the journal's order only for lack of time. */
@@ -64,7 +64,7 @@ final class ArchiveIndex {
                 .forEach(block ->
                         entries.add(entry(blockKey(block.partition(), block.lastHeight(), file.number()), block)));
         var place = new FileKey(file.lifetime().endMillis(), file.number());
-        entries.add(entry(place.bytes(FILES), Inventory.of(file)));
+        entries.add(entry(place.bytes(FILES), FileSummary.of(file)));
         if (isUnsorted) {
             entries.add(entry(place.bytes(UNSORTED), _ -> {}));
         }
@@ -72,7 +72,7 @@ final class ArchiveIndex {
         store.write(entries);
     }
 
-    void remove(FileKey file, List<Inventory.Item> blocks) throws IOException {
+    void remove(FileKey file, List<FileSummary.Item> blocks) throws IOException {
         var entries = new ArrayList<KeyValueStore.Entry>(blocks.size() + 1);
         blocks.forEach(block -> entries.add(
                 KeyValueStore.Entry.removing(blockKey(block.partition(), block.lastHeight(), file.file()))));
@@ -124,7 +124,7 @@ final class ArchiveIndex {
         return found;
     }
 
-    Optional<BlockEntry> block(long file, Inventory.Item item) throws IOException {
+    Optional<BlockEntry> block(long file, FileSummary.Item item) throws IOException {
         return get(blockKey(item.partition(), item.lastHeight(), file), BlockEntry::read);
     }
 
@@ -143,8 +143,8 @@ final class ArchiveIndex {
                 .map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
     }
 
-    Optional<Inventory> inventory(FileKey file) throws IOException {
-        return get(file.bytes(FILES), Inventory::read);
+    Optional<FileSummary> inventory(FileKey file) throws IOException {
+        return get(file.bytes(FILES), FileSummary::read);
     }
 
     <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {

@@ -18,9 +18,9 @@ import org.tallystick.storage.journal.Checksums;
 
 /** A block in a history file: each batch's length, the batches or their places, one certificate and a checksum. */
 record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements Block {
-    static void encode(Piece piece, ByteWriter out) {
+    static void encode(RawRange rawRange, ByteWriter out) {
         int from = out.size();
-        piece.writeWithLengths(out);
+        rawRange.writeWithLengths(out);
         Checksums.append(out, from);
     }
 
@@ -35,7 +35,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     }
 
     @Override
-    public @Nullable Piece read(long afterHeight, Room room) throws IOException {
+    public @Nullable RawRange read(long afterHeight, Room room) throws IOException {
         if (!room.needsSome() && !room.holds(entry.batchBytes(), entry.batchCount())) {
             return null;
         }
@@ -74,14 +74,14 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     /**
      * The batches above a height, which is one of this block's but not its last. Damage anywhere in the block throws.
      */
-    Suffix suffixAfter(long height) throws IOException {
-        Piece whole = readAll();
+    BlockSuffix suffixAfter(long height) throws IOException {
+        RawRange whole = readAll();
         int dropped = countUpTo(height);
         BlockStart start = start().after(whole.decode().batches().subList(0, dropped));
-        var rest = new Piece(whole.batches().subList(dropped, entry.batchCount()), whole.certificate());
+        var rest = new RawRange(whole.batches().subList(dropped, entry.batchCount()), whole.certificate());
         var bytes = new ByteWriter();
         encode(rest, bytes);
-        return new Suffix(start, rest.batches().size(), rest.batchBytes(), bytes);
+        return new BlockSuffix(start, rest.batches().size(), rest.batchBytes(), bytes);
     }
 
     private int countUpTo(long height) {
@@ -107,7 +107,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
         return bytes;
     }
 
-    private Piece parse(byte[] bytes, int skipped) throws IOException {
+    private RawRange parse(byte[] bytes, int skipped) throws IOException {
         ByteReader in = readerOf(bytes);
         int[] lengths = lengths(in);
         List<ByteBuffer> batches = new ArrayList<>(lengths.length);
@@ -119,7 +119,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
                     Arrays.copyOfRange(places(in), skipped, lengths.length),
                     Arrays.copyOfRange(lengths, skipped, lengths.length));
             for (int i = 1; i < batches.size() - 1; i++) {
-                Piece.requireBatch(batches.get(i), partition(), firstHeight() + skipped + i);
+                RawRange.requireBatch(batches.get(i), partition(), firstHeight() + skipped + i);
             }
         } else {
             for (int i = 0; i < lengths.length; i++) {
@@ -129,9 +129,9 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
                 }
             }
         }
-        Piece.requireBatch(batches.getFirst(), partition(), firstHeight() + skipped);
-        Piece.requireBatch(batches.getLast(), partition(), lastHeight());
-        return new Piece(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
+        RawRange.requireBatch(batches.getFirst(), partition(), firstHeight() + skipped);
+        RawRange.requireBatch(batches.getLast(), partition(), lastHeight());
+        return new RawRange(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
     }
 
     private static ByteReader readerOf(byte[] bytes) {

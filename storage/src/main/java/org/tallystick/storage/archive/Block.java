@@ -25,9 +25,9 @@ public interface Block {
      * {@link MalformedException}, which names the file and position.
      */
     @Nullable
-    Piece read(long afterHeight, Room room) throws IOException;
+    RawRange read(long afterHeight, Room room) throws IOException;
 
-    default Piece readAll() throws IOException {
+    default RawRange readAll() throws IOException {
         return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));
     }
 

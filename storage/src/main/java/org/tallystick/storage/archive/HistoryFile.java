@@ -8,22 +8,22 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.device.NumberedFiles;
-import org.tallystick.storage.device.SealedFile;
 
 /**
  * A history file's directory, which is its footer. The index can be rebuilt from these.
  *
  * @param keptBytes the size of its {@link KeptSegments}
  */
-record HistoryFile(long number, Lifetime lifetime, long keptBytes, List<BlockEntry> blocks) {
+record HistoryFile(long number, FileLifetime lifetime, long keptBytes, List<BlockEntry> blocks) {
     static final NumberedFiles NAMES = new NumberedFiles("history-", 12);
 
     static HistoryFile read(Disk disk, long number) throws IOException {
         HistoryFile file = ByteReader.decode(
-                SealedFile.readFooter(disk, NAMES.name(number)),
+                ImmutableFile.readFooter(disk, NAMES.name(number)),
                 in -> new HistoryFile(
-                        number, Lifetime.read(in), in.u64(), in.list(Integer.MAX_VALUE, BlockEntry::read)));
+                        number, FileLifetime.read(in), in.u64(), in.list(Integer.MAX_VALUE, BlockEntry::read)));
         MalformedException.require(
                 file.blocks.stream().allMatch(block -> block.file() == number), "the file has been renamed");
         return file;
@@ -31,12 +31,12 @@ record HistoryFile(long number, Lifetime lifetime, long keptBytes, List<BlockEnt
 
     static final class Writer {
         private final long number;
-        private final SealedFile file;
+        private final ImmutableFile file;
         private final List<BlockEntry> blocks = new ArrayList<>();
 
         Writer(Disk disk, @Nullable String spare, long number) throws IOException {
             this.number = number;
-            this.file = new SealedFile(disk, NAMES.name(number), spare);
+            this.file = new ImmutableFile(disk, NAMES.name(number), spare);
         }
 
         void add(BlockStart start, int batchCount, int batchBytes, ByteWriter block) throws IOException {
@@ -49,13 +49,13 @@ record HistoryFile(long number, Lifetime lifetime, long keptBytes, List<BlockEnt
             file.append(places);
         }
 
-        HistoryFile seal(Lifetime lifetime, long keptBytes) throws IOException {
-            file.appendToFooter(out -> out.put(lifetime).i64(keptBytes).u32(blocks.size()));
+        HistoryFile finish(FileLifetime fileLifetime, long keptBytes) throws IOException {
+            file.appendToFooter(out -> out.put(fileLifetime).i64(keptBytes).u32(blocks.size()));
             for (BlockEntry block : blocks) {
                 file.appendToFooter(block);
             }
-            file.seal();
-            return new HistoryFile(number, lifetime, keptBytes, blocks);
+            file.finish();
+            return new HistoryFile(number, fileLifetime, keptBytes, blocks);
         }
     }
 }

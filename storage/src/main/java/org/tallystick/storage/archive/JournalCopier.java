@@ -34,6 +34,6 @@ public final class JournalCopier {
         int start = out.size();
         var _ = PackedBatch.unpack(record.array(), 0, record.position(), apps, out);
         MalformedException.require(out.size() - start == batchBytes, "another batch lies in its place");
-        Piece.requireBatch(ByteBuffer.wrap(out.array(), start, batchBytes), partition, height);
+        RawRange.requireBatch(ByteBuffer.wrap(out.array(), start, batchBytes), partition, height);
     }
 }

@@ -12,9 +12,9 @@ import java.util.regex.Pattern;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.BatchLocation;
-import org.tallystick.storage.Keeping;
+import org.tallystick.storage.KeepPolicy;
 import org.tallystick.storage.device.Disk;
-import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
 import org.tallystick.storage.journal.Segments;
@@ -33,27 +33,28 @@ final class KeptSegments {
     }
 
     /** Those of the arrivals that are to stay where they are, if any. */
-    static List<Arrival> choose(List<Arrival> arrivals, JournalSpan span, Keeping keeping, boolean isDiskTight) {
-        int percent = isDiskTight ? keeping.tightPercent() : keeping.percent();
-        long leastBytes = isDiskTight ? 0 : keeping.batchBytes();
-        var byClass = new TreeMap<Integer, List<Arrival>>();
-        for (Arrival arrival : arrivals) {
-            if (arrival.batchBytes() >= leastBytes * arrival.batchCount()
-                    && arrival.source() instanceof Arrival.JournalSource source
+    static List<IncomingBlock> choose(
+            List<IncomingBlock> arrivals, JournalSpan span, KeepPolicy keepPolicy, boolean isDiskTight) {
+        int percent = isDiskTight ? keepPolicy.tightPercent() : keepPolicy.percent();
+        long leastBytes = isDiskTight ? 0 : keepPolicy.batchBytes();
+        var byClass = new TreeMap<Integer, List<IncomingBlock>>();
+        for (IncomingBlock incomingBlock : arrivals) {
+            if (incomingBlock.batchBytes() >= leastBytes * incomingBlock.batchCount()
+                    && incomingBlock.source() instanceof IncomingBlock.JournalSource source
                     && source.isAllInJournal()) {
-                byClass.computeIfAbsent(arrival.retentionClass(), _ -> new ArrayList<>())
-                        .add(arrival);
+                byClass.computeIfAbsent(incomingBlock.retentionClass(), _ -> new ArrayList<>())
+                        .add(incomingBlock);
             }
         }
         return byClass.values().stream()
                 .filter(together ->
-                        together.stream().mapToLong(Arrival::batchBytes).sum() * 100 >= span.bytes() * percent)
+                        together.stream().mapToLong(IncomingBlock::batchBytes).sum() * 100 >= span.bytes() * percent)
                 .findFirst()
                 .orElse(List.of());
     }
 
     /** Names the segments durably, before the file that points into them exists. Returns false if the disk cannot. */
-    static boolean keep(Disk disk, Spares spares, long file, JournalSpan span) throws IOException {
+    static boolean keep(Disk disk, SpareFiles spareFiles, long file, JournalSpan span) throws IOException {
         // After a start from the older state file, the segment that ended with that file's last frame may have been
         // reused.
         if (!disk.exists(Segments.name(span.firstSegment()))) {
@@ -61,7 +62,7 @@ final class KeptSegments {
         }
         for (int segment = span.firstSegment(); segment <= span.lastSegment(); segment++) {
             if (!disk.link(Segments.name(segment), name(file, segment - span.firstSegment()))) {
-                retire(disk, spares, file);
+                retire(disk, spareFiles, file);
                 return false;
             }
         }
@@ -95,9 +96,9 @@ final class KeptSegments {
     }
 
     /** The file itself must be gone for good. What a crash leaves is for {@link #deleteOrphans}. */
-    static void retire(Disk disk, Spares spares, long file) throws IOException {
+    static void retire(Disk disk, SpareFiles spareFiles, long file) throws IOException {
         for (int index = 0; disk.exists(name(file, index)); index++) {
-            spares.retire(name(file, index), Spares.Kind.SEGMENT);
+            spareFiles.retire(name(file, index), SpareFiles.Kind.SEGMENT);
         }
     }
 

@@ -36,7 +36,7 @@ public final class FileDisk implements Disk {
 
     private static final long MAX_REST_NANOS = 50_000_000;
 
-    private final SyncWatch syncs = new SyncWatch(System.nanoTime());
+    private final SyncMonitor syncs = new SyncMonitor(System.nanoTime());
     private final Path folder;
     private final FolderLock lock;
 

@@ -27,20 +27,20 @@ public record FrameHeader(long sequence, long position, int bodyBytes, int frame
         return position + frameBytes;
     }
 
-    byte[] seal(long salt) {
+    byte[] encodeSalted(long salt) {
         var out = new ByteWriter(BYTES).i64(salt).put(this);
         Checksums.append(out, 0);
         return out.array();
     }
 
     /** The header in {@code bytes} at {@code from}, if this journal wrote it at {@code position}. */
-    static @Nullable FrameHeader unseal(byte[] bytes, int from, long salt, long position) {
-        FrameHeader header = unseal(bytes, from, salt);
+    static @Nullable FrameHeader decodeSalted(byte[] bytes, int from, long salt, long position) {
+        FrameHeader header = decodeSalted(bytes, from, salt);
         return header != null && header.position == position ? header : null;
     }
 
     /** The same, wherever it was written. */
-    static @Nullable FrameHeader unseal(byte[] bytes, int from, long salt) {
+    static @Nullable FrameHeader decodeSalted(byte[] bytes, int from, long salt) {
         if (ByteBuffer.wrap(bytes).getLong(from) != salt || !Checksums.holds(bytes, from, from + BYTES)) {
             return null;
         }

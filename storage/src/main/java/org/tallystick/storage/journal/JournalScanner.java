@@ -27,10 +27,10 @@ public final class JournalScanner {
     private final NavigableMap<Integer, Long> sizes;
 
     /** @param apps as of the frame before the one that is decoded */
-    public JournalScanner(Disk disk, Stamp stamp, AppNumbers apps) throws IOException {
+    public JournalScanner(Disk disk, FolderStamp folderStamp, AppNumbers apps) throws IOException {
         this.apps = apps;
         this.disk = disk;
-        this.salt = stamp.salt();
+        this.salt = folderStamp.salt();
         this.sizes = Segments.sizes(disk);
     }
 
@@ -83,7 +83,7 @@ public final class JournalScanner {
             int length = (int) Math.min(SEARCH_BYTES, to - start);
             byte[] bytes = Segments.read(disk, start, length);
             for (int at = 0; at + FrameHeader.BYTES <= length; at += Disk.SECTOR_BYTES) {
-                FrameHeader header = FrameHeader.unseal(bytes, at, salt, start + at);
+                FrameHeader header = FrameHeader.decodeSalted(bytes, at, salt, start + at);
                 if (header != null && header.sequence() > sequence) {
                     return true;
                 }
@@ -99,12 +99,12 @@ public final class JournalScanner {
 
     private @Nullable FrameHeader headerAt(long position) throws IOException {
         return exists(position, FrameHeader.BYTES)
-                ? FrameHeader.unseal(Segments.read(disk, position, FrameHeader.BYTES), 0, salt, position)
+                ? FrameHeader.decodeSalted(Segments.read(disk, position, FrameHeader.BYTES), 0, salt, position)
                 : null;
     }
 
     /** Any thread may call this. */
-    Frame decode(Intact frame) {
+    JournalFrame decode(Intact frame) {
         FrameHeader header = frame.header;
         byte[] body = frame.body;
         var in = new ByteReader(body);
@@ -123,6 +123,6 @@ public final class JournalScanner {
                     No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
                     """.formatted(Segments.describe(disk, header.position()), e.getMessage()), e);
         }
-        return new Frame(header, records, bounds.build().toArray());
+        return new JournalFrame(header, records, bounds.build().toArray());
     }
 }

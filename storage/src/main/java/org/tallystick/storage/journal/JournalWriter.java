@@ -10,7 +10,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
-import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.device.SpareFiles;
 
 /** Appends frames, each with one write and one sync. One thread appends, and not again after a failure. */
 public final class JournalWriter {
@@ -44,17 +44,23 @@ public final class JournalWriter {
     private int writtenBytes;
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
-    public JournalWriter(Disk disk, Spares spares, Stamp stamp, StoreOptions options, AppNumbers apps, FrameHeader last)
+    public JournalWriter(
+            Disk disk,
+            SpareFiles spareFiles,
+            FolderStamp folderStamp,
+            StoreOptions options,
+            AppNumbers apps,
+            FrameHeader last)
             throws IOException {
         this.disk = disk;
-        this.salt = stamp.salt();
+        this.salt = folderStamp.salt();
         this.options = options;
         this.apps = apps;
         this.zeros = new byte[Math.max(options.prewriteBytes() + options.blockBytes(), FrameHeader.BYTES)];
         this.sequence = last.sequence();
         this.segment = Segments.segmentOf(last.end());
         this.offset = Segments.offsetOf(last.end());
-        this.supply = new SegmentSupply(disk, spares, salt, segment, options.usualSegments());
+        this.supply = new SegmentSupply(disk, spareFiles, salt, segment, options.usualSegments());
         this.fileBytes = supply.ready().fileBytes();
         // After a loss, the file may not even reach the last frame that the state file names.
         // And history may point into a part of it that was cut off, which must not come to hold anything else.
@@ -73,7 +79,7 @@ public final class JournalWriter {
         supply.prepareAfter(segment, Segments.segmentOf(saved.position()));
     }
 
-    public Frame append(List<JournalRecord> records) throws IOException {
+    public JournalFrame append(List<JournalRecord> records) throws IOException {
         if (offset >= MAX_SEGMENT_BYTES) {
             supply.prepareAfter(segment, 0);
         }
@@ -84,9 +90,9 @@ public final class JournalWriter {
             fileBytes = ready.fileBytes();
         }
         String file = Segments.name(segment);
-        Frame frame;
+        JournalFrame journalFrame;
         try {
-            frame = write(file, records);
+            journalFrame = write(file, records);
             // A crash before this returns leaves at most this frame torn: no earlier frame shares a block with it.
             disk.sync(file);
         } catch (IOException failure) {
@@ -99,12 +105,12 @@ public final class JournalWriter {
             throw failure;
         }
         fileBytes = Math.max(fileBytes, (long) offset + writtenBytes);
-        offset += frame.header().frameBytes();
+        offset += journalFrame.header().frameBytes();
         sequence++;
-        return frame;
+        return journalFrame;
     }
 
-    private Frame write(String file, List<JournalRecord> records) throws IOException {
+    private JournalFrame write(String file, List<JournalRecord> records) throws IOException {
         buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
         checksum.reset();
         writtenBytes = 0;
@@ -128,13 +134,14 @@ public final class JournalWriter {
         var header = new FrameHeader(
                 sequence + 1, Segments.position(segment, offset), end - FrameHeader.BYTES, frameBytes, (int)
                         checksum.getValue());
-        System.arraycopy(header.seal(salt), 0, firstBlock == null ? buffer.array() : firstBlock, 0, FrameHeader.BYTES);
+        System.arraycopy(
+                header.encodeSalted(salt), 0, firstBlock == null ? buffer.array() : firstBlock, 0, FrameHeader.BYTES);
         if (firstBlock != null) {
             disk.write(file, offset, ByteBuffer.wrap(firstBlock));
         }
         prewriteAfter(frameBytes);
         writeWholeBlocks(file);
-        return new Frame(header, records, bounds);
+        return new JournalFrame(header, records, bounds);
     }
 
     /** A sync that grows the file also commits the file system's own journal, and takes about twice as long. */

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.storage.device.Disk;
-import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.device.SpareFiles;
 
 /**
  * Names the journal's next file, so that the appending thread need not. The last file always has no frame of its own, so
@@ -17,7 +17,7 @@ final class SegmentSupply {
     record Ready(int segment, long fileBytes) {}
 
     private final Disk disk;
-    private final Spares spares;
+    private final SpareFiles spareFiles;
     private final long salt;
     private final int maxSegments;
 
@@ -27,9 +27,9 @@ final class SegmentSupply {
     private volatile Ready ready;
 
     /** @param maxSegments how many files are worth keeping for reuse, those in use included */
-    SegmentSupply(Disk disk, Spares spares, long salt, int inUse, int maxSegments) throws IOException {
+    SegmentSupply(Disk disk, SpareFiles spareFiles, long salt, int inUse, int maxSegments) throws IOException {
         this.disk = disk;
-        this.spares = spares;
+        this.spareFiles = spareFiles;
         this.salt = salt;
         this.maxSegments = maxSegments;
         older = new ArrayDeque<>(Segments.sizes(disk).headMap(inUse).keySet());
@@ -63,7 +63,7 @@ final class SegmentSupply {
         // A journal that grew while checkpoints were late shrinks again, a file at a time.
         String surplus = older.size() + 2 > maxSegments ? takeFree(firstNeeded) : null;
         if (surplus != null) {
-            spares.retire(surplus, Spares.Kind.SEGMENT);
+            spareFiles.retire(surplus, SpareFiles.Kind.SEGMENT);
         }
     }
 
@@ -81,13 +81,13 @@ final class SegmentSupply {
 
     /** A loss can make the numbers go back, so it must show that its frames name positions that have been passed. */
     private @Nullable String expiredSegment(int inUse) throws IOException {
-        String spare = spares.take(Spares.Kind.SEGMENT);
+        String spare = spareFiles.take(SpareFiles.Kind.SEGMENT);
         if (spare == null) {
             return null;
         }
         byte[] first = new byte[FrameHeader.BYTES];
         disk.read(spare, 0, ByteBuffer.wrap(first));
-        FrameHeader header = FrameHeader.unseal(first, 0, salt);
+        FrameHeader header = FrameHeader.decodeSalted(first, 0, salt);
         if (header != null && Segments.segmentOf(header.position()) < inUse) {
             return spare;
         }

@@ -7,8 +7,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.journal.Extent;
 
 /** Gathers a partition's newest certified batches while they lie scattered in the journal. */
@@ -81,13 +81,13 @@ final class GrowingBlock {
     }
 
     /** The block as it is now, for use outside the state's lock. */
-    JournalBlock view(RecordReader records) {
+    JournalBlock view(JournalReader records) {
         return new JournalBlock(
                 records, ByteReader.decode(start, BlockStart::read), places, count, Map.copyOf(carried), certificate);
     }
 
-    Arrival arrival(RecordReader records, Retention retention) {
+    IncomingBlock arrival(JournalReader records, Retention retention) {
         JournalBlock block = view(records);
-        return new Arrival(block.start(), count, (int) batchBytes, lastTimeMillis, retention, block);
+        return new IncomingBlock(block.start(), count, (int) batchBytes, lastTimeMillis, retention, block);
     }
 }

@@ -11,11 +11,11 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.BatchLocation;
-import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.JournalCopier;
-import org.tallystick.storage.archive.Piece;
+import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.Segments;
 
@@ -26,13 +26,13 @@ import org.tallystick.storage.journal.Segments;
  * @param carried by height, batches that were held for so long that their records are gone
  */
 record JournalBlock(
-        RecordReader records,
+        JournalReader records,
         BlockStart start,
         long[] places,
         int count,
         Map<Long, Batch> carried,
         LockProof lastCertificate)
-        implements Block, Arrival.JournalSource {
+        implements Block, IncomingBlock.JournalSource {
     static final int BATCH_POSITION = 0;
     static final int CERTIFICATE_POSITION = 1;
     static final int LENGTHS = 2;
@@ -44,7 +44,7 @@ record JournalBlock(
     }
 
     @Override
-    public @Nullable Piece read(long afterHeight, Room room) throws IOException {
+    public @Nullable RawRange read(long afterHeight, Room room) throws IOException {
         long last = endWithin(afterHeight, room);
         if (last == afterHeight) {
             return null;
@@ -61,7 +61,7 @@ record JournalBlock(
                 ? lastCertificate.cut()
                 : records.certificate(
                         new Extent(field(last, CERTIFICATE_POSITION), certificateLength(last)), batches.getLast());
-        return new Piece(batches, ByteBuffer.wrap(certificate.encode()));
+        return new RawRange(batches, ByteBuffer.wrap(certificate.encode()));
     }
 
     @Override

@@ -27,11 +27,11 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
-import org.tallystick.storage.journal.Frame;
 import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.JournalFrame;
 import org.tallystick.storage.journal.Segments;
 
-/** The sum of the frames applied so far. Callers hold {@link Memory}'s lock, except to read the volatile fields and a log's trim point. */
+/** The sum of the frames applied so far. Callers hold {@link StoreState}'s lock, except to read the volatile fields and a log's trim point. */
 final class JournalState {
     final AppNumbers apps = new AppNumbers();
     final Map<Integer, PartitionState> partitions = new ConcurrentHashMap<>();
@@ -77,22 +77,22 @@ final class JournalState {
         return ChainHead.genesis(exchange, partition);
     }
 
-    void apply(Frame frame) {
-        List<JournalRecord> records = frame.records();
+    void apply(JournalFrame journalFrame) {
+        List<JournalRecord> records = journalFrame.records();
         for (int i = 0; i < records.size(); i++) {
             // Plain tests for the frequent kinds: a switch on types is slow until it has been fully compiled.
             JournalRecord record = records.get(i);
             if (record instanceof JournalRecord.Held(Batch batch)) {
-                partition(batch.partition()).hold(batch, frame.positionOf(i));
+                partition(batch.partition()).hold(batch, journalFrame.positionOf(i));
             } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
                 partition(leaf.partition()).prepared.set(leaf);
             } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
                 partition(leaf.partition()).committed.set(leaf);
             } else {
-                apply(record, frame.extentOf(i));
+                apply(record, journalFrame.extentOf(i));
             }
         }
-        lastFrame = frame.header();
+        lastFrame = journalFrame.header();
     }
 
     private void apply(JournalRecord record, Extent extent) {
@@ -196,7 +196,7 @@ final class JournalState {
      *
      * @param buffer takes the partitions' byte form, which costs less than copies of them would
      */
-    TakenImage takeImage(ByteWriter buffer) {
+    PendingImage takeImage(ByteWriter buffer) {
         List<PartitionState> all = inOrder();
         long[] heights = new long[all.size()];
         var blocks = new ArrayList<UnarchivedBlocks>(all.size());
@@ -210,7 +210,7 @@ final class JournalState {
         }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()), recovery);
-        return new TakenImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
+        return new PendingImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
     }
 
     private List<PartitionState> inOrder() {

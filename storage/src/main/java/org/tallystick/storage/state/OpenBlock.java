@@ -15,10 +15,10 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.storage.BatchLocation;
-import org.tallystick.storage.archive.Arrival;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
-import org.tallystick.storage.archive.Piece;
+import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.archive.RawRange;
 
 /**
  * A partition's newest batches, which have left the journal but are too few to pay for a block in the archive. They stay on the
@@ -35,23 +35,23 @@ final class OpenBlock implements Block, Encodable {
     private final int batchBytes;
     private final ChainHead head;
 
-    OpenBlock(BlockStart start, Piece piece) {
+    OpenBlock(BlockStart start, RawRange rawRange) {
         var out = new ByteWriter();
-        piece.writeWithLengths(out);
+        rawRange.writeWithLengths(out);
         this.start = start.encode();
         contents = out.toArray();
-        count = piece.batches().size();
-        batchBytes = piece.batchBytes();
-        head = ByteReader.decode(piece.batches().getLast(), Batch::read).head();
+        count = rawRange.batches().size();
+        batchBytes = rawRange.batchBytes();
+        head = ByteReader.decode(rawRange.batches().getLast(), Batch::read).head();
     }
 
     static OpenBlock read(ByteReader in) {
         BlockStart start = BlockStart.read(in);
-        Piece piece = Piece.of(CertifiedRange.read(in));
+        RawRange rawRange = RawRange.of(CertifiedRange.read(in));
         MalformedException.require(
-                start.parent().isFollowedBy(piece.decode().first().header()),
+                start.parent().isFollowedBy(rawRange.decode().first().header()),
                 "an open block does not follow its start");
-        return new OpenBlock(start, piece);
+        return new OpenBlock(start, rawRange);
     }
 
     @Override
@@ -89,7 +89,7 @@ final class OpenBlock implements Block, Encodable {
     }
 
     @Override
-    public @Nullable Piece read(long afterHeight, Room room) {
+    public @Nullable RawRange read(long afterHeight, Room room) {
         return room.needsSome() || room.holds(batchBytes, count) ? pieceAfter(afterHeight) : null;
     }
 
@@ -111,27 +111,28 @@ final class OpenBlock implements Block, Encodable {
     }
 
     /** Whether the two together would still fit one range. */
-    boolean hasRoomFor(Arrival next) {
+    boolean hasRoomFor(IncomingBlock next) {
         return count + next.batchCount() <= Limits.MAX_RANGE_BATCHES
                 && batchBytes + next.batchBytes() <= Limits.MAX_RANGE_BYTES;
     }
 
     /** Its batches and then those that follow them, under the later certificate. */
-    Piece followedBy(Piece next) {
+    RawRange followedBy(RawRange next) {
         var batches = new ArrayList<>(whole().batches());
         batches.addAll(next.batches());
-        return new Piece(batches, next.certificate());
+        return new RawRange(batches, next.certificate());
     }
 
-    Arrival arrival(Retention retention) {
-        return new Arrival(start(), count, batchBytes, head.timeMillis(), retention, (out, _) -> out.raw(contents));
+    IncomingBlock arrival(Retention retention) {
+        return new IncomingBlock(
+                start(), count, batchBytes, head.timeMillis(), retention, (out, _) -> out.raw(contents));
     }
 
-    private Piece whole() {
+    private RawRange whole() {
         return pieceAfter(firstHeight() - 1);
     }
 
-    private Piece pieceAfter(long height) {
+    private RawRange pieceAfter(long height) {
         var lengths = ByteBuffer.wrap(contents);
         var batches = new ArrayList<ByteBuffer>(count);
         int at = count * Integer.BYTES;
@@ -142,6 +143,6 @@ final class OpenBlock implements Block, Encodable {
             }
             at += length;
         }
-        return new Piece(batches, ByteBuffer.wrap(contents, at, contents.length - at));
+        return new RawRange(batches, ByteBuffer.wrap(contents, at, contents.length - at));
     }
 }

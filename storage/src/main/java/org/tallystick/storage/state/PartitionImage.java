@@ -18,10 +18,10 @@ record PartitionImage(
         @Nullable Leaf committed,
         @Nullable LockProof lock,
         List<Batch> held,
-        CertifiedLog.Image log)
+        LogState.Image log)
         implements Encodable {
     static PartitionImage empty(ChainHead genesis) {
-        return new PartitionImage(0, 0, null, null, null, List.of(), CertifiedLog.Image.empty(genesis));
+        return new PartitionImage(0, 0, null, null, null, List.of(), LogState.Image.empty(genesis));
     }
 
     int partition() {
@@ -36,7 +36,7 @@ record PartitionImage(
                 in.optional(Leaf::read),
                 in.optional(_ -> new LockProof(QuorumProof.read(in))),
                 in.list(Integer.MAX_VALUE, Batch::read),
-                CertifiedLog.Image.read(in));
+                LogState.Image.read(in));
     }
 
     @Override

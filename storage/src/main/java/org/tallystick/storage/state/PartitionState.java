@@ -17,7 +17,7 @@ import org.tallystick.ledger.proof.Leaf;
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {
     final int id;
-    final CertifiedLog log;
+    final LogState log;
     long view;
     long askedView;
 
@@ -35,7 +35,7 @@ final class PartitionState {
 
     PartitionState(PartitionImage image) {
         id = image.partition();
-        log = new CertifiedLog(image.log());
+        log = new LogState(image.log());
         view = image.view();
         askedView = image.askedView();
         prepared = new LastLeaf(image.prepared());

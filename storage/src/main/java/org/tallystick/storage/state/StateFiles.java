@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.device.NumberedFiles;
-import org.tallystick.storage.device.SealedFile;
-import org.tallystick.storage.device.Spares;
+import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.FrameHeader;
 
 /** The last two state files, each named by the frame that it covers. The older is there in case the newer rots. */
@@ -18,14 +18,14 @@ public final class StateFiles {
     private static final NumberedFiles NAMES = new NumberedFiles("state-", 18);
 
     private final Disk disk;
-    private final Spares spares;
+    private final SpareFiles spareFiles;
     private final ArrayDeque<Long> kept;
 
     /** Recovery must act on the loss that a damaged file implies before it removes the evidence. */
     private final List<Long> damaged = new ArrayList<>();
 
-    public StateFiles(Disk disk, Spares spares) throws IOException {
-        this.spares = spares;
+    public StateFiles(Disk disk, SpareFiles spareFiles) throws IOException {
+        this.spareFiles = spareFiles;
         this.disk = disk;
         this.kept = new ArrayDeque<>(NAMES.list(disk));
     }
@@ -34,7 +34,7 @@ public final class StateFiles {
         while (!kept.isEmpty()) {
             String file = NAMES.name(kept.getLast());
             try {
-                return ByteReader.decode(SealedFile.readFooter(disk, file), StateImage::read);
+                return ByteReader.decode(ImmutableFile.readFooter(disk, file), StateImage::read);
             } catch (MalformedException e) {
                 notes.accept(disk.describe(file) + " is damaged (" + e.getMessage()
                         + "). The node starts from an earlier state.");
@@ -57,13 +57,14 @@ public final class StateFiles {
         damaged.clear();
     }
 
-    void save(TakenImage image) throws IOException {
-        var file = new SealedFile(disk, NAMES.name(image.lastFrame().sequence()), spares.take(Spares.Kind.STATE));
+    void save(PendingImage image) throws IOException {
+        var file = new ImmutableFile(
+                disk, NAMES.name(image.lastFrame().sequence()), spareFiles.take(SpareFiles.Kind.STATE));
         image.writeTo(file);
-        file.seal();
+        file.finish();
         kept.add(image.lastFrame().sequence());
         while (kept.size() > 2) {
-            spares.retire(NAMES.name(kept.removeFirst()), Spares.Kind.STATE);
+            spareFiles.retire(NAMES.name(kept.removeFirst()), SpareFiles.Kind.STATE);
         }
     }
 }

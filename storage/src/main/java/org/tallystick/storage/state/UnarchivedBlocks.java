@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.storage.archive.Arrival;
-import org.tallystick.storage.archive.Piece;
+import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.archive.RawRange;
 
 /**
  * What one partition has outside the archive when a checkpoint begins. Nothing in it changes any more, so it needs no lock.
@@ -20,7 +20,7 @@ import org.tallystick.storage.archive.Piece;
 record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, long trimHeight, Retention retention) {
     /** Adds the blocks that are to be archived, and returns the one that stays open, if any. */
     @Nullable
-    OpenBlock divide(RecordReader records, boolean mayStayOpen, List<Arrival> toArchive) throws IOException {
+    OpenBlock divide(JournalReader records, boolean mayStayOpen, List<IncomingBlock> toArchive) throws IOException {
         OpenBlock before = open == null ? null : open.trimmedTo(trimHeight);
         if (recent.isEmpty()) {
             if (before == null || mayStayOpen) {
@@ -30,7 +30,7 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
             return null;
         }
         GrowingBlock next = recent.getFirst();
-        Arrival first = next.arrival(records, retention);
+        IncomingBlock first = next.arrival(records, retention);
         if (before != null && !before.hasRoomFor(first)) {
             toArchive.add(before.arrival(retention));
             before = null;
@@ -51,9 +51,9 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
     }
 
     /** The journal is read only when the block is written, so that a checkpoint never has all its blocks on the heap. */
-    private Arrival join(OpenBlock before, Arrival next, JournalBlock source) {
-        Arrival earlier = before.arrival(retention);
-        return new Arrival(
+    private IncomingBlock join(OpenBlock before, IncomingBlock next, JournalBlock source) {
+        IncomingBlock earlier = before.arrival(retention);
+        return new IncomingBlock(
                 earlier.start(),
                 earlier.batchCount() + next.batchCount(),
                 earlier.batchBytes() + next.batchBytes(),
@@ -62,7 +62,7 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
                 (out, _) -> read(before, source).writeWithLengths(out));
     }
 
-    private static Piece read(@Nullable OpenBlock before, JournalBlock next) throws IOException {
+    private static RawRange read(@Nullable OpenBlock before, JournalBlock next) throws IOException {
         return before == null ? next.readAll() : before.followedBy(next.readAll());
     }
 }

@@ -57,7 +57,7 @@ public final class CharterFile {
         });
     }
 
-    private static Charter parse(Section in) {
+    private static Charter parse(JsonSection in) {
         return new Charter(
                 in.integer("group", 1, Integer.MAX_VALUE),
                 new Group(in.sections("nodes", PublicFiles::parseNode)),

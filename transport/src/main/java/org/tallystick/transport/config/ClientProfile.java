@@ -9,7 +9,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.transport.Identity;
+import org.tallystick.transport.LocalIdentity;
 
 /**
  * All that an app needs in order to use an exchange.
@@ -62,11 +62,11 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
     }
 
     /** A new object each time, which makes its certificate when first used: keep it. */
-    public Identity identity() {
-        return Identity.ofApp(roster, credential, keys.signing());
+    public LocalIdentity identity() {
+        return LocalIdentity.ofApp(roster, credential, keys.signing());
     }
 
-    private static ClientProfile parse(Section in) {
+    private static ClientProfile parse(JsonSection in) {
         Roster roster = RosterFile.read(in.path("roster"));
         PrivateKeys keys = in.section("keys", KeyFile::parse);
         Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());

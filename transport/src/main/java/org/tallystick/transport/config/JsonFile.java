@@ -30,10 +30,10 @@ public final class JsonFile {
     private JsonFile() {}
 
     /** @param kind what the file should be, for error messages: "roster", for instance */
-    public static <T> T read(Path file, String kind, Function<Section, T> parse) {
+    public static <T> T read(Path file, String kind, Function<JsonSection, T> parse) {
         String where = "The " + kind + " " + file;
         try {
-            return Section.parse(JSON.readTree(Files.readAllBytes(file)), file, where, "", in -> {
+            return JsonSection.parse(JSON.readTree(Files.readAllBytes(file)), file, where, "", in -> {
                 requireKnownVersion(in);
                 return parse.apply(in);
             });
@@ -51,10 +51,10 @@ public final class JsonFile {
 
     /** For a file of one of several kinds. Read it properly once the kind is known. */
     static ObjectNode readUnchecked(Path file, String kind) {
-        return read(file, kind, Section::whole);
+        return read(file, kind, JsonSection::whole);
     }
 
-    private static void requireKnownVersion(Section in) {
+    private static void requireKnownVersion(JsonSection in) {
         int version = in.integer("version", 0, Integer.MAX_VALUE, VERSION);
         if (version != VERSION) {
             throw in.wrong(
@@ -69,12 +69,12 @@ public final class JsonFile {
     }
 
     public static void write(Path file, ObjectNode content) {
-        write(file, content, WholeFile.FOR_ALL);
+        write(file, content, AtomicFile.FOR_ALL);
     }
 
     /** Only the file's owner can read it, from the moment that it exists. */
     public static void writeSecret(Path file, ObjectNode content) {
-        write(file, content, WholeFile.FOR_OWNER);
+        write(file, content, AtomicFile.FOR_OWNER);
     }
 
     /** How {@code file} should name {@code target}, so that their folder can be moved. */
@@ -89,7 +89,7 @@ public final class JsonFile {
     private static void write(Path file, ObjectNode content, String permissions) {
         try {
             String text = newObject().put("version", VERSION).setAll(content).toPrettyString() + "\n";
-            WholeFile.write(file, text.getBytes(StandardCharsets.UTF_8), permissions);
+            AtomicFile.write(file, text.getBytes(StandardCharsets.UTF_8), permissions);
         } catch (IOException e) {
             throw new ConfigException("Cannot write " + file + ": " + e, e);
         }

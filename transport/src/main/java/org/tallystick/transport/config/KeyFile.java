@@ -37,10 +37,10 @@ public final class KeyFile {
         return JsonFile.read(file, "authority key file", in -> parseAuthority(in, () -> Passphrase.toOpen(file)));
     }
 
-    private static SigningKey parseAuthority(Section in, Supplier<char[]> passphrase) {
+    private static SigningKey parseAuthority(JsonSection in, Supplier<char[]> passphrase) {
         return new SigningKey(
-                Encryption.isUsedIn(in)
-                        ? Encryption.open(in, ENCRYPTED_AUTHORITY, SigningKey.SEED_BYTES, passphrase)
+                KeyEncryption.isUsedIn(in)
+                        ? KeyEncryption.open(in, ENCRYPTED_AUTHORITY, SigningKey.SEED_BYTES, passphrase)
                         : in.hex("authoritySecret", SigningKey.SEED_BYTES));
     }
 
@@ -61,7 +61,7 @@ public final class KeyFile {
     }
 
     public static void writeAuthority(Path file, SigningKey key, char[] passphrase) {
-        JsonFile.writeSecret(file, Encryption.seal(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
+        JsonFile.writeSecret(file, KeyEncryption.encrypt(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
     }
 
     /** Writes a key file of either kind, or a profile, again under a new passphrase. It is asked for once the old has worked. */
@@ -107,14 +107,14 @@ public final class KeyFile {
                 && file.getFileSystem().supportedFileAttributeViews().contains("posix");
     }
 
-    static PrivateKeys parse(Section in) {
+    static PrivateKeys parse(JsonSection in) {
         return parse(in, () -> Passphrase.toOpen(in.file()));
     }
 
-    private static PrivateKeys parse(Section in, Supplier<char[]> passphrase) {
-        if (Encryption.isUsedIn(in)) {
+    private static PrivateKeys parse(JsonSection in, Supplier<char[]> passphrase) {
+        if (KeyEncryption.isUsedIn(in)) {
             var seeds = new ByteReader(
-                    Encryption.open(in, ENCRYPTED_KEYS, SigningKey.SEED_BYTES + AgreementKey.BYTES, passphrase));
+                    KeyEncryption.open(in, ENCRYPTED_KEYS, SigningKey.SEED_BYTES + AgreementKey.BYTES, passphrase));
             return new PrivateKeys(
                     new SigningKey(seeds.raw(SigningKey.SEED_BYTES)),
                     new AgreementSecret(seeds.raw(AgreementKey.BYTES)));
@@ -129,7 +129,7 @@ public final class KeyFile {
                 .raw(keys.signing().seed())
                 .raw(keys.agreement().seed())
                 .toArray();
-        return Encryption.seal(seeds, ENCRYPTED_KEYS, passphrase);
+        return KeyEncryption.encrypt(seeds, ENCRYPTED_KEYS, passphrase);
     }
 
     static ObjectNode toJson(PrivateKeys keys) {

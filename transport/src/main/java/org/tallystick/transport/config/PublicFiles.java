@@ -40,7 +40,7 @@ public final class PublicFiles {
         JsonFile.write(file, toJson(roster, credential));
     }
 
-    static Credential parseCredential(Section in, Roster roster, PublicKeys keys) {
+    static Credential parseCredential(JsonSection in, Roster roster, PublicKeys keys) {
         int member = in.member("member", roster);
         var credential = new Credential(
                 new AppId(member, in.text("app"), keys), new Signature(in.hex("credential", Signature.BYTES)));
@@ -60,7 +60,7 @@ public final class PublicFiles {
                 .put("credential", credential.issuerSignature().toString());
     }
 
-    static NodeEntry parseNode(Section in) {
+    static NodeEntry parseNode(JsonSection in) {
         return new NodeEntry(parseKeys(in), in.address("peerAddress"), in.address("clientAddress"));
     }
 
@@ -70,7 +70,7 @@ public final class PublicFiles {
                 .put("clientAddress", node.clientAddress().toString());
     }
 
-    private static PublicKeys parseKeys(Section in) {
+    private static PublicKeys parseKeys(JsonSection in) {
         return new PublicKeys(
                 new VerifyingKey(in.hex("signingKey", VerifyingKey.BYTES)),
                 new AgreementKey(in.hex("agreementKey", AgreementKey.BYTES)));

@@ -114,16 +114,16 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         return json;
     }
 
-    private static RosterFile parse(Section in, boolean checksSignatures) {
+    private static RosterFile parse(JsonSection in, boolean checksSignatures) {
         Roster roster = parseRoster(in);
-        Function<Section, RosterSignature> parse = entry -> {
+        Function<JsonSection, RosterSignature> parse = entry -> {
             RosterSignature signature = RosterSignature.parse(entry, roster);
             return checksSignatures ? signature.requireValid(entry, roster) : signature;
         };
         return new RosterFile(amend(in, roster), in.has("signatures") ? in.sections("signatures", parse) : List.of());
     }
 
-    private static Roster amend(Section in, Roster founding) {
+    private static Roster amend(JsonSection in, Roster founding) {
         List<EpochProof> chain = in.has("changes")
                 ? in.sections(
                         "changes",
@@ -143,7 +143,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         return latest;
     }
 
-    private static Roster parseRoster(Section in) {
+    private static Roster parseRoster(JsonSection in) {
         Digest exchange = Digest.of(in.hex("exchange", Digest.BYTES));
 
         Roster roster = Roster.founding(
@@ -160,7 +160,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
         return roster;
     }
 
-    static Member parseMember(Section in) {
+    static Member parseMember(JsonSection in) {
         return new Member(in.text("name"), new VerifyingKey(in.hex("authorityKey", VerifyingKey.BYTES)));
     }
 

@@ -2,8 +2,8 @@ package org.tallystick.transport.config;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
-import org.tallystick.ledger.crypto.Purpose;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
@@ -36,11 +36,11 @@ public record RosterSignature(int member, Signature signature) {
         JsonFile.write(file, toJson(roster));
     }
 
-    static RosterSignature parse(Section in, Roster roster) {
+    static RosterSignature parse(JsonSection in, Roster roster) {
         return new RosterSignature(in.member("member", roster), new Signature(in.hex("signature", Signature.BYTES)));
     }
 
-    RosterSignature requireValid(Section in, Roster roster) {
+    RosterSignature requireValid(JsonSection in, Roster roster) {
         if (!roster.members().get(member).authority().verifies(message(roster), signature)) {
             throw in.wrong(
                     "signature",
@@ -56,7 +56,7 @@ public record RosterSignature(int member, Signature signature) {
 
     /** Addresses are left out, so that a node can move. */
     private static byte[] message(Roster roster) {
-        return Purpose.ROSTER.message(roster.exchange(), out -> {
+        return SignaturePurpose.ROSTER.message(roster.exchange(), out -> {
             out.u32(roster.epoch()).string(roster.name()).list(roster.members());
             out.u32(roster.groups().size());
             roster.groups().forEach(group -> group.nodes().forEach(node -> out.put(node.keys())));

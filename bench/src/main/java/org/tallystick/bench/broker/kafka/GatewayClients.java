@@ -11,28 +11,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Publisher;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchPublisher;
+import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.transport.Identity;
 
 /** Kafka clients, and a gateway for each member that is home to some. The gateways run in this process, and count as its CPU. */
-final class GatewayClients implements Clients {
+final class GatewayClients implements BenchClients {
     private static final int BATCH_BYTES = 64 * 1024;
 
     private final ExchangeFolder exchange;
     private final Options options;
-    private final Clients direct;
+    private final BenchClients direct;
     private final List<TopicPartition> partitions;
     private final Map<Integer, Gateway> gateways = new ConcurrentHashMap<>();
     private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
 
     /** @param direct creates the topics and reads each member back */
-    GatewayClients(ExchangeFolder exchange, Options options, Clients direct) {
+    GatewayClients(ExchangeFolder exchange, Options options, BenchClients direct) {
         this.exchange = exchange;
         this.options = options;
         this.direct = direct;
@@ -58,7 +57,8 @@ final class GatewayClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
+    public CompletableFuture<BenchPublisher> publisher(
+            Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         Map<String, Object> settings = settingsOf(identity);
         settings.put("key.serializer", ByteArraySerializer.class);
         settings.put("value.serializer", ByteArraySerializer.class);
@@ -73,7 +73,8 @@ final class GatewayClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Subscriber> subscriber(Identity identity, int from, int to, Subscriber.Listener listener) {
+    public CompletableFuture<BenchSubscriber> subscriber(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
         var subscriber = new KafkaSubscriber(
                 KafkaSettings.consumer(settingsOf(identity)), from, partitions.subList(from, to), listener);
         closers.add(subscriber::close);
@@ -81,14 +82,14 @@ final class GatewayClients implements Clients {
     }
 
     @Override
-    public boolean readBack(int member, long[] ends, Subscriber.Listener listener)
+    public boolean readBack(int member, long[] ends, BenchSubscriber.Listener listener)
             throws IOException, InterruptedException {
-        return direct.readBack(member, ends, new Subscriber.Listener() {
+        return direct.readBack(member, ends, new BenchSubscriber.Listener() {
             // Kafka's clients never learn the exchange's publisher, number or chain hash, so the payload's stamp
             // counts.
             @Override
-            public void delivered(Subscriber.Delivery held) {
-                listener.delivered(new Subscriber.Delivery(
+            public void delivered(BenchSubscriber.Delivery held) {
+                listener.delivered(new BenchSubscriber.Delivery(
                         held.partition(), held.offset(), null, -1, held.key(), held.value(), null));
             }
 

@@ -3,17 +3,17 @@ package org.tallystick.bench.broker.kafka;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Nodes;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchNodes;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.broker.tallystick.TallystickTarget;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** An exchange whose publishers and subscribers are Kafka's own clients, behind gateways. */
-public final class GatewayTarget implements Target {
-    private final Target exchange = new TallystickTarget();
-    private final Target kafka = new KafkaTarget(false);
+public final class GatewayTarget implements BenchTarget {
+    private final BenchTarget exchange = new TallystickTarget();
+    private final BenchTarget kafka = new KafkaTarget(false);
 
     @Override
     public void prepare(Path folder, Workload workload, int groups, List<String> hosts) throws IOException {
@@ -21,13 +21,13 @@ public final class GatewayTarget implements Target {
     }
 
     @Override
-    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+    public BenchNodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
             throws IOException, InterruptedException {
         return exchange.startNodes(folder, workload, members, data, logs);
     }
 
     @Override
-    public Clients openClients(Path folder, Clients.Options options) throws IOException {
+    public BenchClients openClients(Path folder, BenchClients.Options options) throws IOException {
         return new GatewayClients(ExchangeFolder.open(folder), options, exchange.openClients(folder, options));
     }
 

@@ -16,14 +16,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Publisher;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchPublisher;
+import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.workload.Workload;
 
 /** Kafka's own producers and consumers, one for each publisher and subscriber. */
-final class KafkaClients implements Clients {
+final class KafkaClients implements BenchClients {
     private static final int PARTITIONS_PER_REQUEST = 1_000;
     private static final int SETUP_LIMIT_MILLIS = 300_000;
     private static final Duration READ_BACK_PATIENCE = Duration.ofSeconds(60);
@@ -94,7 +94,8 @@ final class KafkaClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
+    public CompletableFuture<BenchPublisher> publisher(
+            Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         var publisher = new KafkaPublisher(
                 KafkaSettings.producer(
                         cluster,
@@ -110,7 +111,8 @@ final class KafkaClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Subscriber> subscriber(Identity identity, int from, int to, Subscriber.Listener listener) {
+    public CompletableFuture<BenchSubscriber> subscriber(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
         var subscriber = new KafkaSubscriber(
                 KafkaSettings.consumer(cluster, identity), from, partitions.subList(from, to), listener);
         closers.add(subscriber::close);
@@ -119,7 +121,7 @@ final class KafkaClients implements Clients {
 
     /** Kafka serves a consumer from each partition's leader, so this reads the leaders' copies whoever is named. */
     @Override
-    public boolean readBack(int member, long[] ends, Subscriber.Listener listener) throws InterruptedException {
+    public boolean readBack(int member, long[] ends, BenchSubscriber.Listener listener) throws InterruptedException {
         var reader = new KafkaSubscriber(
                 KafkaSettings.consumer(cluster, new Identity("read-back-" + member, member)), 0, partitions, listener);
         reader.start();

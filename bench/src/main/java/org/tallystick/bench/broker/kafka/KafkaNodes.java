@@ -22,17 +22,17 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.adversary.Fault;
 import org.tallystick.adversary.machine.MemberProcess;
-import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.broker.TopicSpec;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.workload.FaultSpec;
 
 /** The brokers on this machine. A crash is SIGKILL alone, so Kafka keeps what it had not synced: that favours Kafka. */
-final class KafkaNodes implements Nodes {
+final class KafkaNodes implements BenchNodes {
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final int DESCRIBE_LIMIT_MILLIS = 2_000;
 
-    private final Map<Integer, Broker> brokers = new ConcurrentHashMap<>();
+    private final Map<Integer, KafkaBrokerProcess> brokers = new ConcurrentHashMap<>();
     private final Map<Integer, Long> fired = new ConcurrentHashMap<>();
     private final KafkaCluster cluster;
     private final Path data;
@@ -59,15 +59,16 @@ final class KafkaNodes implements Nodes {
                 command.add(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString());
                 command.addAll(settings.jvmOptions(members.size()));
-                command.addAll(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS"));
+                command.addAll(MachineSize.optionsFrom("TALLY_NODE_JAVA_OPTS"));
                 command.addAll(List.of(
                         "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-Dorg.slf4j.simpleLogger.showDateTime=true"));
                 Path counters = data.resolve("kafka-" + member + ".counters");
                 command.addAll(List.of("-cp", classpath, BrokerMain.class.getName()));
                 command.addAll(List.of(file.toString(), cluster.id(), counters.toString()));
-                var broker = new Broker(command, logs.resolve("kafka-" + member + ".log"), counters);
-                nodes.brokers.put(member, broker);
-                broker.start();
+                var kafkaBrokerProcess =
+                        new KafkaBrokerProcess(command, logs.resolve("kafka-" + member + ".log"), counters);
+                nodes.brokers.put(member, kafkaBrokerProcess);
+                kafkaBrokerProcess.start();
             }
         } catch (IOException | RuntimeException e) {
             nodes.close();
@@ -79,11 +80,12 @@ final class KafkaNodes implements Nodes {
     @Override
     public void awaitReady() throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(START_LIMIT);
-        for (Broker broker : brokers.values()) {
-            while (!broker.isRunning()) {
+        for (KafkaBrokerProcess kafkaBrokerProcess : brokers.values()) {
+            while (!kafkaBrokerProcess.isRunning()) {
                 Optional<String> exit = unexpectedExit();
                 if (exit.isPresent() || Instant.now().isAfter(deadline)) {
-                    throw new IOException(exit.orElse("A Kafka broker did not start in time. See " + broker.log + "."));
+                    throw new IOException(
+                            exit.orElse("A Kafka broker did not start in time. See " + kafkaBrokerProcess.log + "."));
                 }
                 Thread.sleep(100);
             }
@@ -169,10 +171,10 @@ final class KafkaNodes implements Nodes {
     @Override
     public Optional<String> unexpectedExit() {
         return brokers.values().stream()
-                .flatMap(broker -> broker
+                .flatMap(kafkaBrokerProcess -> kafkaBrokerProcess
                         .unexpectedExit()
-                        .map(status ->
-                                "A Kafka broker ended by itself with status " + status + ". See " + broker.log + ".")
+                        .map(status -> "A Kafka broker ended by itself with status " + status + ". See "
+                                + kafkaBrokerProcess.log + ".")
                         .stream())
                 .findFirst();
     }
@@ -182,10 +184,10 @@ final class KafkaNodes implements Nodes {
         if (admin != null) {
             admin.close(Duration.ZERO);
         }
-        brokers.values().forEach(broker -> broker.faults.close());
+        brokers.values().forEach(kafkaBrokerProcess -> kafkaBrokerProcess.faults.close());
     }
 
-    private Broker broker(int member) {
+    private KafkaBrokerProcess broker(int member) {
         return Objects.requireNonNull(brokers.get(member), "that member does not run on this machine");
     }
 }

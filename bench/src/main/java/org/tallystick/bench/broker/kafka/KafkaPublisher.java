@@ -10,11 +10,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.broker.Publisher;
+import org.tallystick.bench.broker.BenchPublisher;
 import org.tallystick.bench.broker.TopicSpec;
 
 /** One idempotent producer. */
-final class KafkaPublisher implements Publisher {
+final class KafkaPublisher implements BenchPublisher {
     private static final Duration METADATA_LIMIT = Duration.ofMinutes(5);
 
     private final KafkaProducer<byte[], byte[]> producer;
@@ -28,7 +28,7 @@ final class KafkaPublisher implements Publisher {
     }
 
     /** The producer is set never to block, so this asks until it knows the topic. */
-    Publisher awaitMetadata() {
+    BenchPublisher awaitMetadata() {
         Instant deadline = Instant.now().plus(METADATA_LIMIT);
         while (true) {
             try {

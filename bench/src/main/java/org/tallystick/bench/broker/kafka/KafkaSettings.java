@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.Workload;
 
@@ -46,7 +46,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
                 "-XX:-UsePerfData"));
         options.addAll(isWide() ? List.of("-XX:+UseParallelGC", "-Xmn2500m") : List.of("-XX:+UseG1GC"));
         if (isWide() && brokersHere > 1) {
-            options.add("-XX:ActiveProcessorCount=" + Math.max(2, 2 * Machine.cores() / (brokersHere + 1)));
+            options.add("-XX:ActiveProcessorCount=" + Math.max(2, 2 * MachineSize.cores() / (brokersHere + 1)));
         }
         return options;
     }
@@ -102,7 +102,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
 
     static Map<String, Object> producer(
             KafkaCluster cluster,
-            Clients.Identity who,
+            BenchClients.Identity who,
             boolean isWide,
             boolean syncs,
             int partitions,
@@ -133,7 +133,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         return overridden(settings, "TALLY_KAFKA_PRODUCER");
     }
 
-    static Map<String, Object> consumer(KafkaCluster cluster, Clients.Identity who) {
+    static Map<String, Object> consumer(KafkaCluster cluster, BenchClients.Identity who) {
         return consumer(client(cluster, who));
     }
 
@@ -151,7 +151,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
 
     /** Lets anyone try to do better: the variable holds words of the form {@code name=value}. */
     static Map<String, Object> overridden(Map<String, Object> settings, String variable) {
-        for (String word : Machine.optionsFrom(variable)) {
+        for (String word : MachineSize.optionsFrom(variable)) {
             int sign = word.indexOf('=');
             if (sign < 1) {
                 throw new IllegalArgumentException(variable + " holds '" + word + "', which is not name=value.");
@@ -161,7 +161,7 @@ record KafkaSettings(Workload workload, boolean syncs) {
         return settings;
     }
 
-    private static Map<String, Object> client(KafkaCluster cluster, Clients.Identity who) {
+    private static Map<String, Object> client(KafkaCluster cluster, BenchClients.Identity who) {
         var settings = new HashMap<String, Object>();
         settings.put("bootstrap.servers", cluster.bootstrap());
         settings.put("client.id", who.name());

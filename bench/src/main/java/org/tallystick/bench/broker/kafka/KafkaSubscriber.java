@@ -15,10 +15,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchSubscriber;
 
 /** One consumer with assigned partitions and no group, on the thread of its own that Kafka's API calls for. */
-final class KafkaSubscriber implements Subscriber {
+final class KafkaSubscriber implements BenchSubscriber {
     private static final Duration POLL = Duration.ofMillis(250);
 
     private final Map<String, Object> settings;
@@ -27,7 +27,7 @@ final class KafkaSubscriber implements Subscriber {
     private final Map<TopicPartition, Integer> indexes = new HashMap<>();
     private final AtomicLongArray positions;
     private final Listener listener;
-    private final CompletableFuture<Subscriber> connected = new CompletableFuture<>();
+    private final CompletableFuture<BenchSubscriber> connected = new CompletableFuture<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private volatile boolean isOffline;
     private volatile boolean isStalled;
@@ -43,7 +43,7 @@ final class KafkaSubscriber implements Subscriber {
         partitions.forEach(partition -> indexes.put(partition, indexes.size()));
     }
 
-    CompletableFuture<Subscriber> start() {
+    CompletableFuture<BenchSubscriber> start() {
         Thread.ofPlatform().daemon().name("kafka-subscriber").start(this::run);
         return connected;
     }

@@ -6,14 +6,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Nodes;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchNodes;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.node.local.FreePorts;
 
 /** Seven KRaft brokers, each with a replica of every partition. */
-public final class KafkaTarget implements Target {
+public final class KafkaTarget implements BenchTarget {
     private static final int FIXED_BROKER_PORT = 9092;
     private static final int FIXED_CONTROLLER_PORT = 9192;
 
@@ -39,14 +39,14 @@ public final class KafkaTarget implements Target {
     }
 
     @Override
-    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+    public BenchNodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
             throws IOException, InterruptedException {
         KafkaCluster cluster = KafkaCluster.read(folder);
         return KafkaNodes.start(cluster, new KafkaSettings(workload, syncs), members, data, logs);
     }
 
     @Override
-    public Clients openClients(Path folder, Clients.Options options) throws IOException {
+    public BenchClients openClients(Path folder, BenchClients.Options options) throws IOException {
         return new KafkaClients(KafkaCluster.read(folder), options, syncs);
     }
 

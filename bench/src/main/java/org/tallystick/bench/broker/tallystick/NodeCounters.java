@@ -4,7 +4,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.ledger.wire.NodeStatus;
 
 /** One node's counters, added up over its restarts. Reading them never waits for the node. */
@@ -15,15 +15,15 @@ final class NodeCounters {
     private final Supplier<CompletableFuture<NodeStatus>> ask;
     private final Supplier<OptionalLong> pid;
     private OptionalLong answeredBy = OptionalLong.empty();
-    private Nodes.Counters earlierProcesses = Nodes.Counters.NONE;
-    private Nodes.Counters total = earlierProcesses;
+    private BenchNodes.Counters earlierProcesses = BenchNodes.Counters.NONE;
+    private BenchNodes.Counters total = earlierProcesses;
 
     NodeCounters(Supplier<CompletableFuture<NodeStatus>> ask, Supplier<OptionalLong> pid) {
         this.ask = ask;
         this.pid = pid;
     }
 
-    synchronized Nodes.Counters read() {
+    synchronized BenchNodes.Counters read() {
         CompletableFuture.delayedExecutor(ASK_AFTER_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> {
                     OptionalLong asked = pid.get();
@@ -41,7 +41,7 @@ final class NodeCounters {
         }
         long bytesSent = status.counters().getOrDefault("peers.bytes-sent", 0L)
                 + status.counters().getOrDefault("clients.bytes-sent", 0L);
-        var ofThisProcess = new Nodes.Counters(
+        var ofThisProcess = new BenchNodes.Counters(
                 bytesSent,
                 status.leaderChanges(),
                 status.counters().getOrDefault("signatures.checked", 0L),

@@ -5,19 +5,19 @@ import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchSubscriber;
 
 /** Passes messages on, and knows when every partition has been read up to a given offset. Thread-safe. */
-final class ReadingToEnds implements Subscriber.Listener {
+final class ReadingToEnds implements BenchSubscriber.Listener {
     /** Long, because a member that was wiped near the end answers nothing until it has fetched the whole log. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final long[] ends;
-    private final Subscriber.Listener next;
+    private final BenchSubscriber.Listener next;
     private final CountDownLatch unfinished;
     private final LongAdder messages = new LongAdder();
 
-    ReadingToEnds(long[] ends, Subscriber.Listener next) {
+    ReadingToEnds(long[] ends, BenchSubscriber.Listener next) {
         this.ends = ends;
         this.next = next;
         unfinished = new CountDownLatch(
@@ -25,7 +25,7 @@ final class ReadingToEnds implements Subscriber.Listener {
     }
 
     @Override
-    public void delivered(Subscriber.Delivery delivery) {
+    public void delivered(BenchSubscriber.Delivery delivery) {
         next.delivered(delivery);
         advance(delivery.partition(), delivery.offset(), delivery.offset() + 1);
     }

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Publisher;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchPublisher;
+import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.Governance;
@@ -34,7 +34,7 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** Makes each client an app of its home member, with its own keys, credential and connections. They share only threads. */
-final class TallystickClients implements Clients {
+final class TallystickClients implements BenchClients {
     private static final int SHARED_SIGNATURES = 1 << 18;
     private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
@@ -43,7 +43,7 @@ final class TallystickClients implements Clients {
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
-    private final Partitions partitions;
+    private final PartitionNumbers partitionNumbers;
 
     TallystickClients(ExchangeFolder exchange, Options options) {
         this.exchange = exchange;
@@ -52,7 +52,7 @@ final class TallystickClients implements Clients {
                 ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
         clientOptions = options.shareVerification() ? separate.withProofs(new ProofCache(SHARED_SIGNATURES)) : separate;
         runtime = new ClientRuntime(options.threads());
-        partitions = new Partitions(options.topics());
+        partitionNumbers = new PartitionNumbers(options.topics());
     }
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
@@ -155,7 +155,8 @@ final class TallystickClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Publisher> publisher(Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
+    public CompletableFuture<BenchPublisher> publisher(
+            Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         TallyClient client = connect(identity, clientOptions);
         // A named ID, because workloads send messages again under their sequence numbers.
         var publisher = new TallystickPublisher(
@@ -166,20 +167,21 @@ final class TallystickClients implements Clients {
     }
 
     @Override
-    public CompletableFuture<Subscriber> subscriber(Identity identity, int from, int to, Subscriber.Listener listener) {
-        var subscriber = new TallystickSubscriber(connect(identity, clientOptions), partitions, listener);
+    public CompletableFuture<BenchSubscriber> subscriber(
+            Identity identity, int from, int to, BenchSubscriber.Listener listener) {
+        var subscriber = new TallystickSubscriber(connect(identity, clientOptions), partitionNumbers, listener);
         return subscriber.read(IntStream.range(from, to)).thenApply(_ -> subscriber);
     }
 
     @Override
-    public boolean readBack(int member, long[] ends, Subscriber.Listener listener) throws InterruptedException {
+    public boolean readBack(int member, long[] ends, BenchSubscriber.Listener listener) throws InterruptedException {
         var reading = new ReadingToEnds(ends, listener);
         var clients = new ArrayList<TallyClient>();
         try {
             for (int reader = 0; reader < options.threads(); reader++) {
                 int share = reader;
                 clients.add(connect(new Identity("read-back-" + reader, member), clientOptions.withOnlyMember(member)));
-                new TallystickSubscriber(clients.getLast(), partitions, reading)
+                new TallystickSubscriber(clients.getLast(), partitionNumbers, reading)
                         .read(IntStream.range(0, ends.length)
                                 .filter(partition -> partition % options.threads() == share));
             }

@@ -21,21 +21,21 @@ import java.util.stream.IntStream;
 import org.tallystick.adversary.ActiveFault;
 import org.tallystick.adversary.ExchangePlan;
 import org.tallystick.adversary.FaultyExchange;
-import org.tallystick.bench.broker.Nodes;
+import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.broker.TopicSpec;
-import org.tallystick.bench.machine.Machine;
+import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberStatus;
-import org.tallystick.ledger.roster.Succession;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** This machine's nodes. They are the shipped program, unless the workload has a fault that needs a way into it. */
-final class TallystickNodes implements Nodes {
+final class TallystickNodes implements BenchNodes {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     private static final long MORE_ANSWERS_MILLIS = 200;
 
@@ -80,9 +80,9 @@ final class TallystickNodes implements Nodes {
         var options = new ArrayList<String>();
         if (nodesHere > 1) {
             // Twice its even share, as the nodes are seldom all busy at once.
-            options.addAll(Machine.optionsForShareOf(2 * Machine.cores() / nodesHere));
+            options.addAll(MachineSize.optionsForShareOf(2 * MachineSize.cores() / nodesHere));
         }
-        options.addAll(Machine.optionsFrom("TALLY_NODE_JAVA_OPTS"));
+        options.addAll(MachineSize.optionsFrom("TALLY_NODE_JAVA_OPTS"));
         return options;
     }
 
@@ -161,7 +161,7 @@ final class TallystickNodes implements Nodes {
                 .filter(Objects::nonNull)
                 .sorted()
                 .toList();
-        return views.isEmpty() ? -1 : Succession.leader(partitionId, views.get(views.size() / 2), Workload.MEMBERS);
+        return views.isEmpty() ? -1 : LeaderSchedule.leader(partitionId, views.get(views.size() / 2), Workload.MEMBERS);
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.broker.Publisher;
+import org.tallystick.bench.broker.BenchPublisher;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
@@ -13,7 +13,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 
 /** The library's publisher, as the runner drives it. */
-final class TallystickPublisher implements Publisher {
+final class TallystickPublisher implements BenchPublisher {
     private final org.tallystick.client.Publisher publisher;
     private final TopicSpec topic;
 

@@ -3,7 +3,7 @@ package org.tallystick.bench.broker.tallystick;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.tallystick.bench.broker.Subscriber;
+import org.tallystick.bench.broker.BenchSubscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
@@ -12,21 +12,21 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 
 /** The library's subscriber, as the runner drives it. */
-final class TallystickSubscriber implements Subscriber {
+final class TallystickSubscriber implements BenchSubscriber {
     private static final byte[] NO_VALUE = {};
 
     private final TallyClient client;
-    private final Partitions partitions;
+    private final PartitionNumbers partitionNumbers;
     private final org.tallystick.client.Subscriber subscriber;
 
-    TallystickSubscriber(TallyClient client, Partitions partitions, Listener listener) {
+    TallystickSubscriber(TallyClient client, PartitionNumbers partitionNumbers, Listener listener) {
         this.client = client;
-        this.partitions = partitions;
+        this.partitionNumbers = partitionNumbers;
         subscriber = client.newSubscriber(new MessageHandler() {
             @Override
             public void onMessage(Message message) {
                 listener.delivered(new Delivery(
-                        partitions.number(message.topicPartition()),
+                        partitionNumbers.number(message.topicPartition()),
                         message.offset(),
                         message.publisher().encode(),
                         message.sequence(),
@@ -37,7 +37,7 @@ final class TallystickSubscriber implements Subscriber {
 
             @Override
             public void onGap(Gap gap) {
-                listener.gap(partitions.number(gap.topicPartition()), gap.fromOffset(), gap.toOffset());
+                listener.gap(partitionNumbers.number(gap.topicPartition()), gap.fromOffset(), gap.toOffset());
             }
 
             @Override
@@ -50,7 +50,7 @@ final class TallystickSubscriber implements Subscriber {
     /** Completes once it reads all of these partitions, from their beginnings. */
     CompletableFuture<Void> read(IntStream numbers) {
         return CompletableFuture.allOf(
-                numbers.mapToObj(number -> subscriber.seek(partitions.name(number), Start.beginning()))
+                numbers.mapToObj(number -> subscriber.seek(partitionNumbers.name(number), Start.beginning()))
                         .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.tallystick.bench.broker.Clients;
-import org.tallystick.bench.broker.Nodes;
-import org.tallystick.bench.broker.Target;
+import org.tallystick.bench.broker.BenchClients;
+import org.tallystick.bench.broker.BenchNodes;
+import org.tallystick.bench.broker.BenchTarget;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.roster.Address;
@@ -15,7 +15,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** An exchange of seven members with one node each in every group. */
-public final class TallystickTarget implements Target {
+public final class TallystickTarget implements BenchTarget {
     /** On named hosts, member m listens on these ports plus m, so that members can share a host. */
     private static final int FIRST_PEER_PORT = 7100;
 
@@ -54,13 +54,13 @@ public final class TallystickTarget implements Target {
 
     /** The nodes keep their data where their configuration says, which is inside {@code folder}. */
     @Override
-    public Nodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
+    public BenchNodes startNodes(Path folder, Workload workload, List<Integer> members, Path data, Path logs)
             throws IOException {
         return new TallystickNodes(ExchangeFolder.open(folder), workload, members, logs);
     }
 
     @Override
-    public Clients openClients(Path folder, Clients.Options options) {
+    public BenchClients openClients(Path folder, BenchClients.Options options) {
         return new TallystickClients(ExchangeFolder.open(folder), options);
     }
 

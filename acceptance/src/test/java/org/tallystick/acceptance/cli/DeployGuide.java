@@ -1,0 +1,37 @@
+package org.tallystick.acceptance.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The blocks of commands in docs/deploy.md that say where they run. */
+final class DeployGuide {
+    private static final Pattern BLOCK =
+            Pattern.compile("```sh\n# On (each|one) (\\w+)(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
+    private static final Pattern SEND = Pattern.compile("^# Send (\\S+) to (each|one|your) (\\w+)$", Pattern.MULTILINE);
+
+    /** @param whose "each" member's machine, that of the "one" who volunteers, or "your" own */
+    record Place(String whose, String machine) {}
+
+    record Parcel(String file, Place to) {}
+
+    record Block(Place place, boolean keepsRunning, String commands) {
+        List<Parcel> parcels() {
+            return SEND.matcher(commands)
+                    .results()
+                    .map(line -> new Parcel(line.group(1), new Place(line.group(2), line.group(3))))
+                    .toList();
+        }
+    }
+
+    private DeployGuide() {}
+
+    static List<Block> blocks() throws IOException {
+        return BLOCK.matcher(Files.readString(TallyProcess.ROOT.resolve("docs/deploy.md")))
+                .results()
+                .map(block ->
+                        new Block(new Place(block.group(1), block.group(2)), block.group(3) != null, block.group(4)))
+                .toList();
+    }
+}

@@ -1,0 +1,151 @@
+package org.tallystick.acceptance.kafka;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
+
+/** Speaks Kafka's protocol by hand, to send what no client would, or exactly when. */
+final class RawKafkaClient implements AutoCloseable {
+    private static final short PRODUCE_VERSION = 9;
+
+    private final Socket socket;
+
+    RawKafkaClient(int port) throws IOException {
+        this(new Socket("127.0.0.1", port));
+    }
+
+    RawKafkaClient(Socket socket) throws IOException {
+        this.socket = socket;
+        socket.setSoTimeout((int) GatewayRig.PATIENCE.toMillis());
+    }
+
+    static byte[] encode(ApiMessage request, short version) {
+        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "by-hand", 1);
+        ByteBuffer bytes = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
+        return Utils.toArray(bytes);
+    }
+
+    static ProduceRequestData batchOf(String topic, MemoryRecords records) {
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs((int) GatewayRig.PATIENCE.toMillis());
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        return request;
+    }
+
+    static MemoryRecords records(Compression codec, long producer, int epoch, int sequence, String... values) {
+        return MemoryRecords.withIdempotentRecords(
+                codec,
+                producer,
+                (short) epoch,
+                sequence,
+                Arrays.stream(values)
+                        .map(value -> new SimpleRecord(1, value.getBytes(StandardCharsets.UTF_8)))
+                        .toArray(SimpleRecord[]::new));
+    }
+
+    void send(byte[] frame) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
+                        .putInt(frame.length)
+                        .put(frame)
+                        .array());
+    }
+
+    void beginHandshake() throws IOException {
+        send(encode(new SaslHandshakeRequestData().setMechanism("PLAIN"), (short) 1));
+        receive();
+    }
+
+    /** Does not wait for the verdict. */
+    void sendPassword(String user, String password) throws IOException {
+        send(encode(
+                new SaslAuthenticateRequestData()
+                        .setAuthBytes(("\0" + user + "\0" + password).getBytes(StandardCharsets.UTF_8)),
+                (short) 1));
+    }
+
+    ByteBuffer receive() throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+    }
+
+    /** Returns when the connection has closed. */
+    void discardAnswers() {
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            // The sender notices that too.
+        }
+    }
+
+    /** Sends all but the last byte of a request of this length. */
+    void sendUnfinished(int length) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + length - 1)
+                        .putInt(length)
+                        .array());
+    }
+
+    /** The offset, or the error's name. */
+    String produce(String topic, MemoryRecords records) throws IOException {
+        send(encode(batchOf(topic, records), PRODUCE_VERSION));
+        var answer = (ProduceResponse)
+                AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "", 1));
+        PartitionProduceResponse part =
+                answer.data().responses().iterator().next().partitionResponses().getFirst();
+        return part.errorCode() == 0
+                ? Long.toString(part.baseOffset())
+                : Errors.forCode(part.errorCode()).name();
+    }
+
+    /** Whether the gateway has neither answered nor hung up. */
+    boolean isQuiet() {
+        try {
+            socket.setSoTimeout(1);
+            var _ = socket.getInputStream().read();
+            return false;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
+        }
+    }
+
+    /** Waits briefly for an answer or for the gateway to hang up, so that it gets to work on what was sent. */
+    void linger() throws IOException {
+        socket.setSoTimeout(5);
+        try {
+            var _ = socket.getInputStream().read();
+        } catch (IOException e) {
+            // Any outcome will do.
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

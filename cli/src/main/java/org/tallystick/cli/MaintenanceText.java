@@ -1,0 +1,52 @@
+package org.tallystick.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.monitor.GroupHealth;
+
+/** Puts into words what a node's counters say about its disk, its scrub and its rebuilding. */
+final class MaintenanceText {
+    private MaintenanceText() {}
+
+    static String freeSpace(NodeStatus status) {
+        Long free = status.counters().get("disk.free-bytes");
+        return free == null ? "?" : Units.BYTES.roughly(free);
+    }
+
+    static String scrub(NodeStatus status) {
+        long partitions = count(status, "scrub.partitions");
+        return "round " + (count(status, "scrub.rounds") + 1) + ", "
+                + (partitions <= 0 ? 0 : 100 * count(status, "scrub.partitions-done") / partitions) + "%";
+    }
+
+    /** What an operator should know, each as the rest of a sentence about the node. */
+    static List<String> remarks(NodeStatus status) {
+        var remarks = new ArrayList<String>();
+        if (status.standing() == Standing.CATCHING_UP
+                || (status.standing() == Standing.CURRENT && status.abstaining() > 0)) {
+            remarks.add(String.format(
+                    Locale.ROOT,
+                    "is rebuilding. Batches left to fetch: %,d. Partitions in which it does not vote yet: %,d of %,d.",
+                    count(status, "rebuild.batches-behind"),
+                    status.abstaining(),
+                    status.partitions()));
+        }
+        if (GroupHealth.isDiskFull(status)) {
+            remarks.add("has a nearly full disk, and takes no new messages until there is room. Nothing is lost.");
+        }
+        long waiting = count(status, "scrub.damage-waiting");
+        long repaired = count(status, "scrub.repaired");
+        if (waiting > 0 || repaired > 0) {
+            remarks.add("has found damage on its disk: " + SafeText.count(repaired, "range")
+                    + " repaired from other members, " + waiting + " waiting. Check the disk.");
+        }
+        return remarks;
+    }
+
+    private static long count(NodeStatus status, String counter) {
+        return status.counters().getOrDefault(counter, 0L);
+    }
+}

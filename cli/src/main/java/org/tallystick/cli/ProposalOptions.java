@@ -1,0 +1,38 @@
+package org.tallystick.cli;
+
+import java.util.List;
+import org.tallystick.client.Governance;
+import org.tallystick.ledger.governance.Change;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that makes a proposal. */
+final class ProposalOptions {
+    @Option(
+            names = "--reason",
+            paramLabel = "TEXT",
+            description = "For the other members to read. It stays in the log for ever.")
+    private String reason = "";
+
+    @Option(
+            names = "--valid-for",
+            paramLabel = "AGE",
+            converter = Units.Age.class,
+            description = "How long it stays open for votes. Default: 14d.")
+    private long validMillis = Governance.USUAL_VALIDITY.toMillis();
+
+    @Mixin
+    private SigningOptions signingOptions = new SigningOptions();
+
+    GovernanceOptions governance() {
+        return signingOptions.governance();
+    }
+
+    void propose(Change... changes) {
+        propose((_, _) -> List.of(changes));
+    }
+
+    void propose(SigningOptions.Request request) {
+        signingOptions.propose(reason, validMillis, request);
+    }
+}

@@ -1,0 +1,144 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Governance;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionEffect;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Signs for a member, and then either logs what it has signed or saves it for another machine to log. */
+final class SigningOptions {
+    @Mixin
+    private GovernanceOptions governance = new GovernanceOptions();
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description = "Send nothing. Save what is signed, for `tally proposal submit`.")
+    private @Nullable Path out;
+
+    @Option(names = "--overlap", description = RosterChangeCommands.OVERLAP)
+    private boolean overlaps;
+
+    GovernanceOptions governance() {
+        return governance;
+    }
+
+    /** What a command asks for, given the catalog and the name of the acting member. */
+    interface Request {
+        List<Change> changes(Catalog catalog, String member);
+    }
+
+    void propose(String reason, long validMillis, Request request) {
+        SigningKey authority = governance.authority();
+        try (GovernanceSource source = governance.open()) {
+            OpenMotion signed = source.read(catalog -> {
+                int member = governance.memberIn(catalog.roster());
+                List<Change> changes = request.changes(catalog, catalog.roster().memberName(member));
+                var motion = new Motion(
+                        member,
+                        new SecureRandom().nextLong(),
+                        System.currentTimeMillis() + validMillis,
+                        reason,
+                        changes);
+                MotionEffect motionEffect = MotionEffect.of(changes, catalog);
+                if (motionEffect.objection() != null) {
+                    throw new CommandException("Nothing was proposed, because " + motionEffect.objection() + ".");
+                }
+                if (out != null) {
+                    System.out.print(ProposalText.differences(motionEffect.differences()));
+                }
+                return OpenMotion.sign(catalog.roster().exchange(), authority, motion);
+            });
+            checkBeforeApproving(signed.motion(), source);
+            deliver(signed, source, online -> online.submit(signed));
+        }
+    }
+
+    void vote(int number, boolean approves) {
+        SigningKey authority = governance.authority();
+        try (GovernanceSource source = governance.open()) {
+            MotionVote signed = source.read(catalog -> {
+                Decision decision = ProposalText.numbered(number, catalog);
+                if (!approves && decision.motion().changes().getFirst() instanceof ChangeSeat) {
+                    System.err.println(
+                            "Note: if you have approved this change of the roster, that signature can still help to enact it until 3 s after this rejection is in the log.");
+                }
+                if (out != null) {
+                    System.out.print(ProposalText.describe(decision, catalog));
+                }
+                return MotionVote.sign(
+                        catalog.roster().exchange(),
+                        authority,
+                        decision.motion().digest(),
+                        governance.memberIn(catalog.roster()),
+                        approves);
+            });
+            if (approves) {
+                checkBeforeApproving(
+                        source.read(catalog ->
+                                ProposalText.numbered(number, catalog).motion()),
+                        source);
+            }
+            deliver(signed, source, online -> online.submit(signed));
+        }
+    }
+
+    /** Anybody can enact what a quorum has approved, so this is the last point at which an honest member can wait. */
+    private void checkBeforeApproving(Motion motion, GovernanceSource source) {
+        if (!SeatChangeBuilder.isAskedBy(motion) || overlaps) {
+            return;
+        }
+        if (source instanceof GovernanceSource.Online(TallyClient client)) {
+            RosterProgress.ask(client).requireComplete();
+        } else {
+            System.err.println(
+                    "Submit this only once `tally roster status` says that the roster's last change is complete.");
+        }
+    }
+
+    private void deliver(
+            Encodable signed, GovernanceSource source, Function<Governance, CompletableFuture<Decision>> submit) {
+        if (out == null) {
+            report(submit.apply(source.online()).join(), source);
+            return;
+        }
+        try {
+            Files.write(out, signed.encode(), StandardOpenOption.CREATE_NEW);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        System.out.println(
+                "Signed, and saved in " + out + ". It counts once `tally proposal submit " + out + "` has logged it.");
+    }
+
+    static void report(Decision decision, GovernanceSource source) {
+        String text = source.read(catalog -> ProposalText.describe(
+                catalog.decisions().numbered(decision.number()).orElse(decision), catalog));
+        System.out.print(text);
+
+        if (decision.state() == Decision.State.FAILED || decision.state() == Decision.State.EXPIRED) {
+            throw new CommandException("Proposal " + decision.number() + " has " + ProposalText.label(decision.state())
+                    + ", and nothing has changed.");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.tallystick.cli;
+
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Retention;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options that describe a topic to be created. */
+final class TopicOptions {
+    @Parameters(
+            paramLabel = "NAME",
+            description = "Letters, digits, '.', '_' and '-'. A name that begins with MEMBER. is that member's alone.")
+    private String name = "";
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Default: 1.")
+    private int partitions = 1;
+
+    @Option(
+            names = "--retention",
+            paramLabel = "AGE",
+            converter = Units.Age.class,
+            description = "How long messages are kept, such as 12h, or 'unlimited'. Default: 30d.")
+    private long millis = Retention.DEFAULT.millis();
+
+    @Option(
+            names = "--retention-bytes",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
+    private long bytes = Retention.UNLIMITED;
+
+    @Option(
+            names = "--check-signatures",
+            description = "Every member checks every signature, so that no sender can disown a message. Slower.")
+    private boolean checksSignatures;
+
+    @Option(
+            names = "--spread",
+            paramLabel = "N",
+            description = "Spread its partitions over up to N groups, if it is too busy for one. Default: 1.")
+    private int spread = 1;
+
+    @Option(
+            names = "--publishers",
+            paramLabel = "LIST",
+            converter = AudienceConverter.class,
+            description =
+                    "Who may publish. Default: that member's apps if the name begins with MEMBER., and otherwise everyone."
+                            + AudienceConverter.HELP)
+    private @Nullable AppSet publishers;
+
+    @Option(
+            names = "--readers",
+            paramLabel = "LIST",
+            converter = AudienceConverter.class,
+            description = "Who may read. Default: everyone. Every member's node holds the messages all the same.")
+    private AppSet readers = AppSet.EVERYONE;
+
+    CreateTopic command() {
+        return new CreateTopic(
+                name, partitions, new Retention(millis, bytes), checksSignatures, spread, publishers, readers);
+    }
+}

@@ -1,0 +1,174 @@
+package org.tallystick.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.client.offline.ProofFiles;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+
+/** Says what a file proves. */
+final class VerdictText {
+    static final String RETIRED_KEYS = "NOT CONCLUSIVE. It rests on keys that have since been retired, so whoever has"
+            + " obtained those could have made it. It is as good as the way in which it was kept.";
+
+    private static final int MAX_SHOWN_BYTES = 1024;
+
+    private VerdictText() {}
+
+    /** Returns true if the file is valid. */
+    static boolean print(Path file, Roster roster) {
+        return print(file, roster, false);
+    }
+
+    /** @param asJson one object on one line, with the fields that docs/protocol.md gives */
+    static boolean print(Path file, Roster roster, boolean asJson) {
+        FileVerdict fileVerdict;
+        try {
+            fileVerdict = check(file, roster);
+        } catch (IOException e) {
+            System.err.println("tally: " + file + " cannot be read: " + CommandException.describe(e));
+            return false;
+        }
+        if (asJson) {
+            System.out.println(fileVerdict.toJson());
+            return !(fileVerdict instanceof FileVerdict.Invalid);
+        }
+        String valid = "VALID  " + file + "\n";
+        System.out.println(
+                switch (fileVerdict) {
+                    case FileVerdict.Invalid(String reason) ->
+                        "INVALID  " + file + ": " + SafeText.printable(reason) + ".";
+                    case FileVerdict.OfReceipt of ->
+                        valid
+                                + describe(of.receipt(), of.roster())
+                                + caveat(of.isConclusive())
+                                + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
+                    case FileVerdict.OfExport of -> valid + describe(of);
+                    case FileVerdict.OfEvidence of -> valid + describe(of.found());
+                });
+        if (fileVerdict instanceof FileVerdict.Invalid) {
+            System.err.println("It proves nothing. It has been altered, or is not from the exchange of this roster.");
+        }
+        return !(fileVerdict instanceof FileVerdict.Invalid);
+    }
+
+    private static FileVerdict check(Path file, Roster roster) throws IOException {
+        double size = Math.max(1, Files.size(file));
+        var done = new AtomicLong();
+        try (InputStream in = Files.newInputStream(file);
+                var _ = new ProgressBar("Checking", () -> Math.min(1, done.get() / size))) {
+            FileVerdict fileVerdict = ProofFiles.check(in, roster, done::set);
+            done.set((long) size);
+            return fileVerdict;
+        }
+    }
+
+    private static String caveat(boolean isConclusive) {
+        return isConclusive ? "" : "\n  " + RETIRED_KEYS;
+    }
+
+    static String describe(FileVerdict.OfExport export) {
+        ChainAudit.Extent extent = export.extent();
+        BatchHeader first = extent.first();
+        ChainHead last = extent.last();
+        String offsets =
+                extent.records() == 0 ? "" : ", at offsets " + first.firstOffset() + " to " + (last.nextOffset() - 1);
+        return String.join(
+                        "\n",
+                        "  export of     " + SafeText.count(extent.records(), "message") + offsets,
+                        topicLine(export.placement(), last.partition()),
+                        "  logged        " + Instant.ofEpochMilli(first.timeMillis()) + " to "
+                                + Instant.ofEpochMilli(last.timeMillis()),
+                        "  heights       " + first.height() + " to " + last.height() + ", with none missing",
+                        "  chain hash    " + last.hash())
+                + (extent.unsignedRecords() == 0 ? "" : "\n  " + unsigned(extent.unsignedRecords()))
+                + caveat(export.isConclusive());
+    }
+
+    private static String topicLine(Placement placement, int partition) {
+        return "  topic         " + placement.topic() + ", partition " + placement.indexOf(partition) + ", in group "
+                + placement.groupOf(partition);
+    }
+
+    static String unsigned(long records) {
+        return SafeText.count(records, "record")
+                + " in the log without a right signature, which the publisher can disown.";
+    }
+
+    private static String describe(ProvenOffence found) {
+        return String.join(
+                        "\n",
+                        "  evidence that " + found.charge(),
+                        "  one vote      " + describe(found.evidence().first()),
+                        "  the other     " + describe(found.evidence().second()),
+                        "  signed with   "
+                                + found.culprits().stream()
+                                        .map(VerdictText::keyOf)
+                                        .collect(Collectors.joining(", "))
+                                + " in group " + found.evidence().group())
+                + caveat(found.isConclusive());
+    }
+
+    private static String keyOf(ProvenOffence.Culprit culprit) {
+        return culprit.name() + "'s " + (culprit.isKeyRetired() ? "retired " : "") + "node key";
+    }
+
+    private static String describe(QuorumProof votes) {
+        Leaf leaf = votes.leaf();
+        return votes.phase() + " in view " + leaf.view() + " at height " + leaf.height() + " for " + leaf.batchHash();
+    }
+
+    private static String describe(Receipt receipt, Roster roster) {
+
+        AppId app = receipt.publisher().app();
+        return String.join(
+                "\n",
+                "  message       " + valueOf(receipt),
+                topicLine(receipt.provenance().placement(), receipt.partitionId()),
+                "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
+                        + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
+                "  logged at     offset " + receipt.offset() + " in " + roster.name() + ", "
+                        + Instant.ofEpochMilli(receipt.timeMillis()),
+                "  chain hash    " + receipt.chainHash(),
+                "  certified by  " + signersOf(receipt, roster));
+    }
+
+    private static String signersOf(Receipt verified, Roster roster) {
+        try {
+            return String.join(", ", verified.signerNames(roster));
+        } catch (InvalidProofException e) {
+            throw new IllegalStateException("A receipt that was valid no longer is", e);
+        }
+    }
+
+    private static String valueOf(Receipt receipt) {
+        byte[] value;
+        try {
+            value = receipt.content().value();
+        } catch (MalformedException e) {
+            return "(" + SafeText.count(receipt.record().length, "byte") + " that are not a record)";
+        }
+        if (value == null || value.length <= MAX_SHOWN_BYTES) {
+            return SafeText.printable(value);
+        }
+        return SafeText.printable(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... ("
+                + SafeText.count(value.length, "byte") + ")";
+    }
+}

@@ -1,0 +1,173 @@
+package org.tallystick.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Limits;
+
+/** Verified messages that wait for {@link Subscriber#poll}. Thread-safe. */
+final class PollBuffer {
+    private static final int FULL_BYTES = 4 * Limits.MIB;
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+    private static final int MAX_POLL_MESSAGES = 500;
+    private static final int MAX_ERRORS = 64;
+
+    /** A message or a gap. */
+    record Item(@Nullable Message message, @Nullable Gap gap) {
+        TopicPartition topicPartition() {
+            return message != null
+                    ? message.topicPartition()
+                    : Objects.requireNonNull(gap).topicPartition();
+        }
+    }
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition hasNews = lock.newCondition();
+    private final Runnable onFullnessChanged;
+    private final Deque<Item> items = new ArrayDeque<>();
+    private final Deque<ClientException> errors = new ArrayDeque<>();
+
+    /** What had arrived for a partition when it was paused. It does not count towards being full. */
+    private final Map<TopicPartition, List<Item>> setAside = new HashMap<>();
+
+    private long bytes;
+    private volatile boolean isFull;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    PollBuffer(Runnable onFullnessChanged) {
+        this.onFullnessChanged = onFullnessChanged;
+    }
+
+    boolean isFull() {
+        return isFull;
+    }
+
+    void add(Item item) {
+        change(() -> {
+            List<Item> aside = setAside.get(item.topicPartition());
+            if (aside != null) {
+                aside.add(item);
+            } else {
+                enqueue(item);
+            }
+        });
+    }
+
+    void add(ClientException error) {
+        change(() -> {
+            if (errors.size() < MAX_ERRORS) {
+                errors.add(error);
+            }
+        });
+    }
+
+    void discard(Predicate<TopicPartition> partitions) {
+        change(() -> {
+            remove(partitions);
+            setAside.forEach((partition, aside) -> {
+                if (partitions.test(partition)) {
+                    aside.clear();
+                }
+            });
+        });
+    }
+
+    void pause(TopicPartition partition) {
+        change(() -> setAside.computeIfAbsent(partition, ignored -> remove(partition::equals)));
+    }
+
+    void resume(TopicPartition partition) {
+        change(() -> Objects.requireNonNullElse(setAside.remove(partition), List.<Item>of())
+                .forEach(this::enqueue));
+    }
+
+    void setPaused(boolean paused) {
+        change(() -> isPaused = paused);
+    }
+
+    void close() {
+        change(() -> isClosed = true);
+    }
+
+    /** Returns nothing if the wait ends or is interrupted. */
+    List<Message> poll(Duration wait) {
+        var taken = new ArrayList<Message>();
+        change(() -> {
+            awaitNews(TimeUnit.NANOSECONDS.convert(wait));
+            if (isClosed) {
+                throw TallyClient.closedError();
+            }
+            if (items.isEmpty() && !errors.isEmpty()) {
+                throw errors.remove();
+            }
+            for (Item next; !isPaused && (next = items.peek()) != null && taken.size() < MAX_POLL_MESSAGES; ) {
+                if (next.gap != null && !taken.isEmpty()) {
+                    break;
+                }
+                bytes -= costOf(items.remove());
+                if (next.gap != null) {
+                    throw new ClientException(next.gap);
+                }
+                taken.add(next.message);
+            }
+        });
+        return taken;
+    }
+
+    private void awaitNews(long nanos) {
+        try {
+            for (long left = nanos; left > 0 && !isClosed && (items.isEmpty() ? errors.isEmpty() : isPaused); ) {
+                left = hasNews.awaitNanos(left);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void enqueue(Item item) {
+        items.add(item);
+        bytes += costOf(item);
+    }
+
+    private List<Item> remove(Predicate<TopicPartition> partitions) {
+        var removed = new ArrayList<Item>();
+        items.removeIf(item -> partitions.test(item.topicPartition()) && removed.add(item));
+        removed.forEach(item -> bytes -= costOf(item));
+        return removed;
+    }
+
+    private static int costOf(Item item) {
+        return (item.message == null ? 0 : item.message.recordBytes()) + MESSAGE_OVERHEAD_BYTES;
+    }
+
+    private void change(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            boolean wasFull = isFull;
+            boolean isFullNow = bytes >= (wasFull ? FULL_BYTES / 2 : FULL_BYTES);
+            isFull = isFullNow;
+            hasNews.signalAll();
+            lock.unlock();
+            if (wasFull != isFullNow) {
+                onFullnessChanged.run();
+            }
+        }
+    }
+}

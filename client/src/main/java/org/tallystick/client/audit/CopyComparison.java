@@ -1,0 +1,119 @@
+package org.tallystick.client.audit;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.evidence.LeafVotes;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/**
+ * Reads every member's copy of one log side by side. Each copy is verified by itself, so two that differ are a fork, and
+ * their certificates are the evidence.
+ */
+final class CopyComparison {
+    private record Sighting(int member, Batch batch, CertifiedRange range) {}
+
+    private final Auditor auditor;
+    private final AuditedLog log;
+    private final AuditReport report;
+
+    /** The first batch met at each height that some copy has yet to pass. The hindmost reads next, so these are few. */
+    private final TreeMap<Long, Sighting> ahead = new TreeMap<>();
+
+    CopyComparison(Auditor auditor, AuditedLog log, AuditReport report) {
+        this.auditor = auditor;
+        this.log = log;
+        this.report = report;
+    }
+
+    void run(long endHeight) throws InterruptedException {
+        report.onPartition();
+        var copies = new ArrayList<MemberCopy>();
+        auditor.membersFor(log).forEach(member -> copies.add(new MemberCopy(auditor, log, member, 0, null)));
+        ChainAudit.Extent longest = null;
+        long passed = 0;
+        while (!copies.isEmpty()) {
+            MemberCopy hindmost = Collections.min(copies, Comparator.comparingLong(MemberCopy::height));
+            ahead.headMap(hindmost.height(), true).clear();
+            report.advance(Math.min(hindmost.height(), endHeight) - passed);
+            passed = Math.min(hindmost.height(), endHeight);
+            if (hindmost.height() >= endHeight || !readOn(hindmost, endHeight)) {
+                copies.remove(hindmost);
+                ChainAudit.Extent extent = hindmost.extent();
+                longest =
+                        longest == null || (extent != null && extent.records() > longest.records()) ? extent : longest;
+            }
+        }
+        report.advance(endHeight - passed);
+        report.onVerified(longest);
+    }
+
+    /** Returns false if the copy differs, and has been reported. */
+    private boolean readOn(MemberCopy memberCopy, long endHeight) throws InterruptedException {
+        try {
+            CertifiedRange range = memberCopy.next(endHeight, auditor.patienceWith(log, memberCopy.member));
+            return range == null || agrees(memberCopy.member, range);
+        } catch (MemberCopy.Flaw flaw) {
+            auditor.onFlaw(log, memberCopy.member, flaw, report);
+            return false;
+        }
+    }
+
+    private boolean agrees(int member, CertifiedRange range) {
+        for (Batch batch : range.batches()) {
+            Sighting other = ahead.putIfAbsent(batch.height(), new Sighting(member, batch, range));
+            if (other != null && !other.batch().isSameAs(batch)) {
+                onFork(new Sighting(member, batch, range), other);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void onFork(Sighting one, Sighting other) {
+        Optional<ProvenOffence> found = Evidence.between(
+                auditor.verifierOf(log), log.group(), LeafVotes.of(one.range()), LeafVotes.of(other.range()));
+        found.ifPresent(report::onEvidence);
+        report.onProblem(
+                "In " + log.name() + ", " + ChainAudit.placeOf(one.batch().header()) + " is certified twice: "
+                        + describe(one) + ", and " + describe(other) + ". " + differenceOf(one.batch(), other.batch())
+                        + found.map(proof -> " Both certificates were signed by " + proof.names() + ".")
+                                .orElse(""));
+    }
+
+    private String describe(Sighting sighting) {
+        return auditor.nameOf(sighting.member()) + " has chain hash "
+                + sighting.batch().hash();
+    }
+
+    private static String differenceOf(Batch one, Batch other) {
+        if (!one.header().parent().equals(other.header().parent())) {
+            return "They have different parents.";
+        }
+        List<Digest> these = recordHashesOf(one);
+        List<Digest> those = recordHashesOf(other);
+        int same = 0;
+        while (same < Math.min(these.size(), those.size()) && these.get(same).equals(those.get(same))) {
+            same++;
+        }
+        return these.equals(those)
+                ? "They hold the same messages, under other times or publishers."
+                : "Their messages first differ at offset " + (one.header().firstOffset() + same) + ".";
+    }
+
+    private static List<Digest> recordHashesOf(Batch batch) {
+        return batch.slices().stream()
+                .flatMap(slice -> slice.records().hashes().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,133 @@
+package org.tallystick.client.audit;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One member's copy of one log, verified as it is read. */
+final class MemberCopy {
+    private static final int RANGE_BYTES = Limits.MIB;
+    private static final long RETRY_MILLIS = 100;
+
+    /** Why the copy cannot be read further. */
+    static final class Flaw extends Exception {
+        private static final long serialVersionUID = 1;
+
+        /** True if the member is away or behind, and so would be for other logs too. */
+        final boolean isAbsence;
+
+        Flaw(String what, boolean isAbsence) {
+            super(what);
+            this.isAbsence = isAbsence;
+        }
+    }
+
+    final int member;
+
+    private final Auditor auditor;
+    private final AuditedLog log;
+    private ChainAudit chain;
+    private long height;
+    private @Nullable ChainHead trimPoint;
+
+    /** @param after the batch that it reads on from, if that is known */
+    MemberCopy(Auditor auditor, AuditedLog log, int member, long height, @Nullable ChainHead after) {
+        this.auditor = auditor;
+        this.log = log;
+        this.member = member;
+        this.height = height;
+        chain = auditor.chainOf(log, after);
+    }
+
+    long height() {
+        return height;
+    }
+
+    /** Since the last jump. */
+    ChainAudit.@Nullable Extent extent() {
+        return chain.extent();
+    }
+
+    /** Where it last jumped to, on proof that the batches before had expired. */
+    @Nullable
+    ChainHead trimPoint() {
+        return trimPoint;
+    }
+
+    /**
+     * The next range, or null after a jump to the trim point.
+     *
+     * @param patience how long the member may be behind or busy. Members learn of a batch at slightly different times.
+     */
+    @Nullable
+    CertifiedRange next(long untilHeight, Duration patience) throws Flaw, InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (true) {
+            ToClient answer = auditor.await(
+                    log, member, id -> new ToNode.Fetch(id, log.partition(), height, untilHeight, RANGE_BYTES));
+            try {
+                if (answer instanceof ToClient.Fetched fetched && fetched.range() != null) {
+                    return take(fetched.range());
+                } else if (answer instanceof ToClient.Trimmed trimmed) {
+                    jumpTo(trimmed.proof());
+                    return null;
+                }
+            } catch (InvalidProofException e) {
+                throw new Flaw("serves false data: " + e.getMessage(), false);
+            }
+            Flaw refusal = refusalIn(answer, untilHeight);
+            if (!refusal.isAbsence || System.nanoTime() - deadline >= 0) {
+                throw refusal;
+            }
+            Thread.sleep(RETRY_MILLIS);
+        }
+    }
+
+    private CertifiedRange take(CertifiedRange range) throws InvalidProofException {
+        check(
+                range.first().height() == height + 1,
+                ChainAudit.placeOf(range.first().header()) + " comes where height " + (height + 1) + " should");
+        chain.add(range);
+        height = range.last().height();
+        return range;
+    }
+
+    private void jumpTo(CertifiedCheckpoint proof) throws InvalidProofException {
+        ChainHead start = proof.checkpoint().start().head();
+        check(
+                start.height() > height,
+                "it says that height " + (height + 1) + " has expired, which its own checkpoint keeps");
+        auditor.verifierOf(log).verify(proof);
+        chain = auditor.chainOf(log, start);
+        height = start.height();
+        trimPoint = start;
+    }
+
+    private Flaw refusalIn(ToClient answer, long untilHeight) {
+        if (!(answer instanceof ToClient.Failed failed)) {
+            return new Flaw("has it only up to height " + height + ", and others prove height " + untilHeight, true);
+        }
+        return switch (failed.problem()) {
+            case DAMAGED -> new Flaw("says that its copy is damaged at height " + (height + 1) + offset(), false);
+            case FORBIDDEN -> new Flaw("says that this app may not read it", false);
+            case UNKNOWN_PARTITION -> new Flaw("does not know it", true);
+            case UNAVAILABLE -> new Flaw("is catching up", true);
+            case BUSY -> new Flaw("is too busy to serve it", true);
+        };
+    }
+
+    private String offset() {
+        ChainAudit.Extent good = chain.extent();
+        return good == null ? "" : ", from offset " + good.last().nextOffset();
+    }
+}

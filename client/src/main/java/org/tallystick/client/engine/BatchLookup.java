@@ -1,0 +1,93 @@
+package org.tallystick.client.engine;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Fetches one batch that is known to be certified. The answer proves itself, so members are simply tried in turn. */
+final class BatchLookup {
+    /** A member that is slow stays in the race while the next is asked. */
+    private static final long NEXT_MEMBER_MICROS = 300 * Scheduler.MILLIS;
+
+    private final ClientContext clientContext;
+    private final Route route;
+    private final int partition;
+    private final LongFunction<ToNode> where;
+    private final Predicate<CertifiedRange> isWanted;
+    private final CompletableFuture<CertifiedRange> result = new CompletableFuture<>();
+    private final Scheduler.Alarm next;
+    private final long deadlineMicros;
+    private int tries;
+    private boolean isDone;
+
+    /**
+     * @param where the question that a member answers with the batch's height
+     * @param isWanted says whether a verified range begins with the batch that is looked for
+     */
+    BatchLookup(
+            ClientContext clientContext,
+            Route route,
+            int partition,
+            LongFunction<ToNode> where,
+            Predicate<CertifiedRange> isWanted) {
+        this.clientContext = clientContext;
+        this.route = route;
+        this.partition = partition;
+        this.where = where;
+        this.isWanted = isWanted;
+        this.next = clientContext.scheduler.alarm(this::askNext);
+        this.deadlineMicros = clientContext.requestDeadline();
+    }
+
+    CompletableFuture<CertifiedRange> start() {
+        askNext();
+        return result;
+    }
+
+    private void askNext() {
+        if (clientContext.isClosed || clientContext.isOffline || clientContext.now() >= deadlineMicros) {
+            isDone = true;
+            clientContext.fail(
+                    result,
+                    new ClientException(
+                            Failure.UNAVAILABLE,
+                            "No member showed that part of the log. It may have just expired. Check their status, then try again."));
+            return;
+        }
+        int member = clientContext
+                .members()
+                .get((clientContext.home + tries++) % clientContext.members().size());
+        Link link = route.linkTo(member);
+        next.setIn(NEXT_MEMBER_MICROS);
+        link.ask(where, answer -> {
+            if (!isDone && answer instanceof ToClient.Located located && located.height() > 0) {
+                long height = located.height();
+                link.ask(id -> new ToNode.Fetch(id, partition, height - 1, height, Limits.KIB), this::onFetched);
+            }
+        });
+    }
+
+    private void onFetched(@Nullable ToClient answer) throws InvalidProofException {
+        CertifiedRange range = answer instanceof ToClient.Fetched fetched ? fetched.range() : null;
+        if (isDone || range == null) {
+            return;
+        }
+        check(range.first().partition() == partition, "the batch is of another partition");
+        clientContext.verifier.verify(range);
+        if (isWanted.test(range)) {
+            isDone = true;
+            next.cancel();
+            clientContext.complete(result, range);
+        }
+    }
+}

@@ -1,8 +1,0 @@
-package org.tallystick.client.model;
-
-/**
- * Something worked out from the verified governance log.
- *
- * @param possiblyStale too few members answered to be sure that the log has no more
- */
-public record Reading<T>(T value, boolean possiblyStale) {}

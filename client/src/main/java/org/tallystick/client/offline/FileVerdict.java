@@ -1,0 +1,112 @@
+package org.tallystick.client.offline;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.roster.Roster;
+
+/** What a file proves. */
+public sealed interface FileVerdict {
+    /** As docs/protocol.md gives them, for comparing verifiers. */
+    Map<String, Object> fields();
+
+    default String toJson() {
+        return new ObjectMapper().valueToTree(fields()).toString();
+    }
+
+    /** @param reason the rest of a sentence */
+    record Invalid(String reason) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            return inOrder("valid", false, "reason", reason);
+        }
+    }
+
+    /** @param roster with any changes that the receipt proves */
+    record OfReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            PublisherId publisher = receipt.publisher();
+            Map<String, Object> fields = valid("receipt", isConclusive, receipt.partitionId());
+            putPlace(fields, receipt.provenance().placement(), receipt.partitionId());
+            fields.put(
+                    "publisher",
+                    inOrder(
+                            "member",
+                            receipt.publisherMember(roster),
+                            "app",
+                            publisher.app().name()));
+            fields.put("offset", Long.toString(receipt.offset()));
+            fields.put("timeMillis", Long.toString(receipt.timeMillis()));
+            fields.put("chainHash", receipt.chainHash().toString());
+            fields.put("instance", Long.toString(publisher.instance()));
+            fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
+            fields.put("sequence", Long.toString(receipt.sequence()));
+            fields.put("recordHash", Records.hashOf(receipt.record()).toString());
+            return fields;
+        }
+    }
+
+    /** @param isConclusive whether both the placement and the batches are */
+    record OfExport(Placement placement, ChainAudit.Extent extent, boolean isConclusive) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            Map<String, Object> fields =
+                    valid("export", isConclusive, extent.first().partition());
+            putPlace(fields, placement, extent.first().partition());
+            fields.put("firstOffset", Long.toString(extent.first().firstOffset()));
+            fields.put("nextOffset", Long.toString(extent.last().nextOffset()));
+            fields.put("firstHeight", Long.toString(extent.first().height()));
+            fields.put("lastHeight", Long.toString(extent.last().height()));
+            fields.put("chainHash", extent.last().hash().toString());
+            fields.put("unsigned", Long.toString(extent.unsignedRecords()));
+            return fields;
+        }
+    }
+
+    record OfEvidence(ProvenOffence found) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            Map<String, Object> fields = valid("evidence", found.isConclusive(), found.partition());
+            fields.put("offence", found.offence().label());
+            fields.put("group", found.evidence().group());
+            fields.put("height", Long.toString(found.height()));
+            fields.put(
+                    "culprits",
+                    found.culprits().stream().map(OfEvidence::fieldsOf).toList());
+            return fields;
+        }
+
+        private static Map<String, Object> fieldsOf(ProvenOffence.Culprit culprit) {
+            Map<String, Object> fields = inOrder("member", culprit.member(), "name", culprit.name());
+            fields.put("retired", culprit.isKeyRetired());
+            return fields;
+        }
+    }
+
+    private static Map<String, Object> valid(String kind, boolean isConclusive, int partition) {
+        Map<String, Object> fields = inOrder("valid", true, "kind", kind);
+        fields.put("conclusive", isConclusive);
+        fields.put("partitionId", partition);
+        return fields;
+    }
+
+    private static void putPlace(Map<String, Object> fields, Placement placement, int partition) {
+        fields.put("topic", placement.topic());
+        fields.put("partition", placement.indexOf(partition));
+        fields.put("group", placement.groupOf(partition));
+    }
+
+    private static Map<String, Object> inOrder(String name, Object value, String nextName, Object nextValue) {
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put(name, value);
+        fields.put(nextName, nextValue);
+        return fields;
+    }
+}

@@ -1,0 +1,38 @@
+package org.tallystick.consensus.durable;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.ledger.crypto.SigningKey;
+
+/** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync. Runs on the disk thread. */
+public final class EnvelopeSigner {
+    private final Seat seat;
+    private final SigningKey key;
+    private final Journal journal;
+
+    public EnvelopeSigner(Seat seat, SigningKey key, Journal journal) {
+        this.seat = seat;
+        this.key = key;
+        this.journal = journal;
+    }
+
+    /** Syncs, then signs. Send the envelopes to every peer, and give them to {@code Replica.onFlushed}. */
+    public List<Envelope> syncAndSign(Flush flush) {
+        // A crash before this returns is safe, because no peer has heard these statements.
+        journal.appendAndSync(flush.records);
+        var envelopes = new ArrayList<Envelope>(1);
+        for (int from = 0; from < flush.statements.size(); from += Envelope.MAX_STATEMENTS) {
+            int to = Math.min(from + Envelope.MAX_STATEMENTS, flush.statements.size());
+            envelopes.add(Envelope.sign(
+                    seat.roster(), seat.groupId(), seat.member(), key, flush.statements.subList(from, to)));
+        }
+        return envelopes;
+    }
+
+    /** Call it once the envelopes are on their way. See {@link Journal#afterSync}. */
+    public void afterSend() {
+        journal.afterSync();
+    }
+}

@@ -1,0 +1,96 @@
+package org.tallystick.gateway;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.tallystick.gateway.admin.ClusterMetadata;
+import org.tallystick.gateway.admin.TopicAdmin;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.FetchHandler;
+import org.tallystick.gateway.fetch.ListOffsetsHandler;
+import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.RequestHandler;
+import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.gateway.wire.StepQueue;
+
+/** Sends each request of one connection to the part that answers it. */
+final class RequestRouter implements RequestHandler {
+    /** What the connections of one app share. */
+    record Shared(GatewayApp app, ServingClaim claim, ProduceHandler produce, GroupCoordinator coordinator) {}
+
+    private final Shared shared;
+    private final ClusterMetadata clusterMetadata;
+    private final String clientHost;
+    private final FetchHandler fetchHandler;
+    private final MemoryShare memory;
+    private final StepQueue producing = new StepQueue();
+    private final StepQueue coordinating = new StepQueue();
+
+    RequestRouter(
+            Shared shared,
+            ClusterMetadata clusterMetadata,
+            MemoryShare memory,
+            ScheduledExecutorService thread,
+            String clientHost) {
+        this.shared = shared;
+        this.clusterMetadata = clusterMetadata;
+        this.clientHost = clientHost;
+        this.memory = memory;
+        this.fetchHandler = new FetchHandler(shared.app, memory, thread);
+    }
+
+    @Override
+    public CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+        ServedElsewhereException end = shared.claim.lost().getNow(null);
+        if (end != null) {
+            // That closes the connection, and the client looks for another gateway.
+            throw end;
+        }
+        GatewayApp gatewayApp = shared.app;
+        return switch (request) {
+            case ProduceRequest produce -> shared.produce.answer(produce, memory, producing);
+            case FetchRequest fetch -> fetchHandler.answer(fetch);
+            case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(gatewayApp, offsets);
+            case InitProducerIdRequest producer ->
+                CompletableFuture.completedFuture(ProduceHandler.newProducerId(producer));
+            case MetadataRequest metadata -> clusterMetadata.metadata(gatewayApp, metadata);
+            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(clusterMetadata.describe(gatewayApp));
+            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(clusterMetadata.coordinator(find));
+            case CreateTopicsRequest create -> TopicAdmin.create(gatewayApp, create);
+            case DescribeConfigsRequest describe -> TopicAdmin.settings(gatewayApp, describe);
+            case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
+            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
+                CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
+            default ->
+                shared.coordinator.answer(
+                        request,
+                        new GroupCoordinator.Caller(
+                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory),
+                        coordinating);
+        };
+    }
+
+    @Override
+    public void close() {
+        fetchHandler.close();
+    }
+}

@@ -1,0 +1,148 @@
+package org.tallystick.gateway.admin;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBrokerCollection;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.tallystick.client.Register;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * Describes the exchange as a Kafka cluster of one broker, the gateway, which leads every partition. Leaders change behind it
+ * without any client having to hear of it.
+ */
+public record ClusterMetadata(String host, int port) {
+    static final int BROKER = 0;
+    private static final List<Integer> REPLICAS = List.of(BROKER);
+
+    public CompletableFuture<MetadataResponseData> metadata(GatewayApp gatewayApp, MetadataRequest request) {
+        CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
+                ? gatewayApp
+                        .client()
+                        .listTopics()
+                        .thenApply(all -> all.topics().stream()
+                                .filter(topic -> !topic.isDeleted())
+                                .map(topic -> describe(topic.name(), topic))
+                                .toList())
+                : Futures.forEach(
+                        // Or a short request could ask for a large topic a million times.
+                        request.data().topics().stream().distinct().toList(),
+                        asked -> asked.name() == null
+                                ? find(gatewayApp, asked.topicId())
+                                : find(gatewayApp, asked.name()));
+        return topics.thenApply(found -> new MetadataResponseData()
+                .setClusterId(idOf(gatewayApp))
+                .setControllerId(BROKER)
+                .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
+                        .setNodeId(BROKER)
+                        .setHost(host)
+                        .setPort(port))))
+                .setTopics(new MetadataResponseTopicCollection(found)));
+    }
+
+    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp gatewayApp, String name) {
+        return gatewayApp
+                .topic(ReceiptTopics.topicBehind(name))
+                .thenApply(topic -> describe(name, topic))
+                .exceptionally(error -> {
+                    short code = KafkaErrors.codeOf(error);
+                    return new MetadataResponseTopic()
+                            .setName(name)
+                            .setErrorCode(
+                                    code == Errors.REQUEST_TIMED_OUT.code()
+                                            ? Errors.LEADER_NOT_AVAILABLE.code()
+                                            : code);
+                });
+    }
+
+    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp gatewayApp, Uuid id) {
+        return gatewayApp
+                .client()
+                .listTopics()
+                .thenApply(all -> all.topics().stream()
+                        .filter(topic ->
+                                !topic.isDeleted() && idOf(topic, false).equals(id))
+                        .map(topic -> describe(topic.name(), topic))
+                        .findFirst()
+                        .orElseGet(() -> new MetadataResponseTopic()
+                                .setName(null)
+                                .setTopicId(id)
+                                .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code())));
+    }
+
+    private static MetadataResponseTopic describe(String name, Topic topic) {
+        boolean isTwin = !name.equals(topic.name());
+        return new MetadataResponseTopic()
+                .setName(name)
+                .setTopicId(idOf(topic, isTwin))
+                .setIsInternal(isTwin || name.equals(Register.topicOf(topic.owner())))
+                .setPartitions(IntStream.range(0, topic.partitionCount())
+                        .mapToObj(index -> new MetadataResponsePartition()
+                                .setPartitionIndex(index)
+                                .setLeaderId(BROKER)
+                                .setReplicaNodes(REPLICAS)
+                                .setIsrNodes(REPLICAS))
+                        .toList());
+    }
+
+    /** Partition IDs are never reused. Kafka reserves the IDs that begin with zeros. */
+    static Uuid idOf(Topic topic, boolean isTwin) {
+        return new Uuid(isTwin ? 2 : 1, topic.firstPartition());
+    }
+
+    private static String idOf(GatewayApp gatewayApp) {
+        return gatewayApp.client().roster().exchange().toString();
+    }
+
+    public DescribeClusterResponseData describe(GatewayApp gatewayApp) {
+        return new DescribeClusterResponseData()
+                .setClusterId(idOf(gatewayApp))
+                .setControllerId(BROKER)
+                .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()
+                        .setBrokerId(BROKER)
+                        .setHost(host)
+                        .setPort(port))));
+    }
+
+    public FindCoordinatorResponseData coordinator(FindCoordinatorRequest request) {
+        boolean isGroup = request.data().keyType() == FindCoordinatorRequest.CoordinatorType.GROUP.id();
+        short code = isGroup ? Errors.NONE.code() : KafkaErrors.codeOf(ProduceHandler.noTransactions());
+        String message = isGroup ? null : ProduceHandler.noTransactions().getMessage();
+        if (request.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            return new FindCoordinatorResponseData()
+                    .setErrorCode(code)
+                    .setErrorMessage(message)
+                    .setNodeId(BROKER)
+                    .setHost(host)
+                    .setPort(port);
+        }
+        return new FindCoordinatorResponseData()
+                .setCoordinators(request.data().coordinatorKeys().stream()
+                        .map(key -> new FindCoordinatorResponseData.Coordinator()
+                                .setKey(key)
+                                .setErrorCode(code)
+                                .setErrorMessage(message)
+                                .setNodeId(BROKER)
+                                .setHost(host)
+                                .setPort(port))
+                        .toList());
+    }
+}

@@ -1,0 +1,267 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.log.Limits;
+
+/** One connection's subscriber, and what it has read ahead. Apart from the handler, the connection's thread does all. */
+final class FetchBuffers implements MessageHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(FetchBuffers.class);
+    private static final long FULL_BYTES = 16L * Limits.MIB;
+
+    /** A subscriber's connections, and what may still arrive once it is paused. */
+    private static final long SUBSCRIBER_BYTES = 256L * Limits.KIB;
+
+    private static final long WINDOW_BYTES = 4L * Limits.MIB;
+
+    /** Reading further ahead than this takes only memory that the user has to spare. */
+    private static final long NEEDED_BYTES = 2L * Limits.MIB;
+
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
+    private static final long SECOND_LOOK_MILLIS = 1000;
+
+    private final GatewayApp gatewayApp;
+    private final MemoryShare memory;
+    private final ScheduledExecutorService thread;
+    private final Runnable onNews;
+    private final Map<TopicPartition, PartitionBuffer> tails = new HashMap<>();
+
+    /** Messages and gaps from the client's thread, in order. */
+    private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean isDrainDue = new AtomicBoolean();
+    private @Nullable Subscriber subscriber;
+    private long bytes;
+    private long chargedBytes;
+    private boolean isPaused;
+
+    FetchBuffers(GatewayApp gatewayApp, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
+        this.gatewayApp = gatewayApp;
+        this.memory = memory;
+        this.thread = thread;
+        this.onNews = onNews;
+    }
+
+    /** The tail that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
+    PartitionBuffer at(TopicPartition partition, long offset) {
+        PartitionBuffer partitionBuffer = tails.get(partition);
+        long before = partitionBuffer == null ? 0 : partitionBuffer.bytes();
+        if (partitionBuffer == null || !partitionBuffer.skipTo(offset)) {
+            partitionBuffer = new PartitionBuffer(offset);
+            tails.put(partition, partitionBuffer);
+            start(partition, partitionBuffer);
+        }
+        bytes += partitionBuffer.bytes() - before;
+        partitionBuffer.askedAtNanos = System.nanoTime();
+        return partitionBuffer;
+    }
+
+    private void start(TopicPartition partition, PartitionBuffer partitionBuffer) {
+        long offset = partitionBuffer.nextOffset();
+        gatewayApp
+                .partition(partition.topic(), partition.partition(), Right.READ)
+                .thenComposeAsync(
+                        _ -> {
+                            if (offset >>> 61 != 0) {
+                                throw new OffsetOutOfRangeException(offset + " is not an offset.");
+                            }
+                            if (partitionBuffer.equals(tails.get(partition))) {
+                                subscriber().seek(partition, Start.offset(offset));
+                            }
+                            return spanReaching(partition, offset);
+                        },
+                        thread)
+                .whenCompleteAsync(
+                        (span, error) -> {
+                            partitionBuffer.span = span;
+                            partitionBuffer.error = error != null ? error : partitionBuffer.error;
+                            onNews.run();
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, long offset) {
+        return gatewayApp.client().span(partition).thenCompose(span -> {
+            if (offset < span.start().nextOffset()) {
+                throw new OffsetOutOfRangeException("Offset " + offset + " of " + partition + " has expired.");
+            }
+            return offset <= span.end().nextOffset()
+                    ? CompletableFuture.completedFuture(span)
+                    : CompletableFuture.supplyAsync(
+                                    () -> partition,
+                                    CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
+                            .thenCompose(gatewayApp.client()::span)
+                            .thenApply(again -> requireReached(again, offset));
+        });
+    }
+
+    private static LogSpan requireReached(LogSpan span, long offset) {
+        if (offset > span.end().nextOffset()) {
+            throw span.possiblyStale()
+                    ? new ReplicaNotAvailableException(
+                            "Too few members answer to tell whether the log has that offset.")
+                    : new OffsetOutOfRangeException("The log has not reached offset " + offset + ".");
+        }
+        return span;
+    }
+
+    private Subscriber subscriber() {
+        if (subscriber == null) {
+            if (!charge(bytes + SUBSCRIBER_BYTES)) {
+                throw new ReplicaNotAvailableException(memory.describeLack());
+            }
+            subscriber = gatewayApp.client().newSubscriber(this);
+        }
+        return subscriber;
+    }
+
+    /**
+     * Lets go of partitions that the consumer has left, and reads on if there is room.
+     *
+     * @param isStarving whether those that it asked for just now have nothing
+     */
+    void tidy(long askedAtNanos, boolean isStarving) {
+        long keptSince = isStarving && bytes >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
+        tails.entrySet().stream()
+                .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::drop);
+        setFlow();
+    }
+
+    void drop(TopicPartition partition) {
+        PartitionBuffer partitionBuffer = tails.remove(partition);
+        bytes -= partitionBuffer == null ? 0 : partitionBuffer.bytes();
+        if (partitionBuffer != null && subscriber != null) {
+            subscriber.unsubscribe(partition);
+        }
+    }
+
+    /** Makes what the user is charged this much. Returns false if its share is too small. */
+    private boolean charge(long total) {
+        long more = total - chargedBytes;
+        if (more < 0) {
+            memory.give(-more);
+        } else if (more > 0 && !(bytes < NEEDED_BYTES ? memory.take(more) : memory.takeSpare(more))) {
+            return false;
+        }
+        chargedBytes = total;
+        return true;
+    }
+
+    /** The consumer takes what has been read, gets an error that it retries, and so starts again. */
+    private void interrupt() {
+        tails.values()
+                .forEach(partitionBuffer ->
+                        partitionBuffer.error = new ReplicaNotAvailableException("Reading was interrupted."));
+    }
+
+    private void closeSubscriber() {
+        if (subscriber != null) {
+            subscriber.close();
+        }
+        subscriber = null;
+        isPaused = false;
+    }
+
+    private void setFlow() {
+        long reserve = subscriber == null ? 0 : SUBSCRIBER_BYTES + (bytes >= FULL_BYTES ? WINDOW_BYTES : 0);
+        if (!charge(bytes + reserve)) {
+            // Pausing would not do, because a paused subscriber still fills its window.
+            closeSubscriber();
+            interrupt();
+            memory.takeAnyway(bytes - chargedBytes);
+            chargedBytes = bytes;
+        }
+        if (subscriber != null && isPaused != bytes >= FULL_BYTES) {
+            isPaused = !isPaused;
+            if (isPaused) {
+                subscriber.pauseAll();
+            } else {
+                subscriber.resumeAll();
+            }
+        }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        pass(message);
+    }
+
+    @Override
+    public void onGap(Gap gap) {
+        pass(gap);
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        pass(error);
+    }
+
+    private void pass(Object news) {
+        arrived.add(news);
+        if (!isDrainDue.get() && isDrainDue.compareAndSet(false, true)) {
+            thread.execute(this::drain);
+        }
+    }
+
+    private void drain() {
+        isDrainDue.set(false);
+        for (Object news; (news = arrived.poll()) != null; setFlow()) {
+            if (news instanceof Message message) {
+                take(message);
+            } else if (news instanceof Gap gap) {
+                PartitionBuffer partitionBuffer = tails.get(gap.topicPartition());
+                if (partitionBuffer != null && partitionBuffer.nextOffset() < gap.toOffset()) {
+                    partitionBuffer.error = new ClientException(gap);
+                }
+            } else {
+                // It does not say which partition has stopped. Starting each again finds that one's own error.
+                LOG.warn("A consumer of {} must start reading again: {}", gatewayApp.name(), news);
+                interrupt();
+            }
+        }
+        onNews.run();
+    }
+
+    private void take(Message message) {
+        PartitionBuffer partitionBuffer = tails.get(message.topicPartition());
+        if (partitionBuffer != null && subscriber != null) {
+            bytes -= partitionBuffer.bytes();
+            partitionBuffer.offer(message);
+            bytes += partitionBuffer.bytes();
+        }
+    }
+
+    void close() {
+        tails.clear();
+        closeSubscriber();
+        bytes = 0;
+        charge(0);
+    }
+}

@@ -1,0 +1,206 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.ledger.log.Limits;
+
+/** Answers one connection's fetch requests, one at a time and on its thread. It keeps no fetch sessions. */
+public final class FetchHandler {
+    private static final int MAX_ANSWER_BYTES = 16 * Limits.MIB;
+    private static final int MAX_PARTITIONS = 16_384;
+
+    /** How long a partition may take to start before the others are served without it. */
+    private static final long START_MILLIS = 5000;
+
+    /** It has a tail, or else is of a topic of receipts. */
+    private record Wanted(
+            String topic,
+            FetchPartition asked,
+            @Nullable PartitionBuffer tail,
+            @Nullable CompletableFuture<PartitionData> receipt) {
+        boolean isReady() {
+            return tail != null
+                    ? tail.isReady()
+                    : Objects.requireNonNull(receipt).isDone();
+        }
+
+        /** An error or a receipt counts as all that anyone would wait for. */
+        long bytes() {
+            if (tail == null) {
+                PartitionData part = Objects.requireNonNull(receipt).getNow(null);
+                return part == null || (part.errorCode() == 0 && part.records().sizeInBytes() == 0)
+                        ? 0
+                        : Integer.MAX_VALUE;
+            }
+            return tail.error != null ? Integer.MAX_VALUE : tail.bytes();
+        }
+    }
+
+    private final GatewayApp gatewayApp;
+    private final ScheduledExecutorService thread;
+    private final FetchBuffers fetchBuffers;
+    private @Nullable Waiting waiting;
+
+    private final class Waiting {
+        final FetchRequestData request;
+        final List<Wanted> wanted = new ArrayList<>();
+        final long sinceNanos = System.nanoTime();
+        final CompletableFuture<FetchResponseData> answer = new CompletableFuture<>();
+        final List<Future<?>> timers = new ArrayList<>(2);
+
+        Waiting(FetchRequestData request) {
+            this.request = request;
+        }
+
+        boolean hasWaited(long millis) {
+            return System.nanoTime() - sinceNanos >= TimeUnit.MILLISECONDS.toNanos(millis);
+        }
+
+        void lookAgainIn(long millis) {
+            timers.add(thread.schedule(FetchHandler.this::look, Math.max(0, millis), TimeUnit.MILLISECONDS));
+        }
+    }
+
+    public FetchHandler(GatewayApp gatewayApp, MemoryShare memory, ScheduledExecutorService thread) {
+        this.gatewayApp = gatewayApp;
+        this.thread = thread;
+        this.fetchBuffers = new FetchBuffers(gatewayApp, memory, thread, this::look);
+    }
+
+    public CompletableFuture<FetchResponseData> answer(FetchRequest request) {
+        if (request.data().sessionId() != FetchMetadata.INVALID_SESSION_ID) {
+            return CompletableFuture.completedFuture(
+                    new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+        }
+        var next = new Waiting(request.data());
+        var seen = new HashSet<TopicPartition>();
+        for (FetchTopic topic : request.data().topics()) {
+            for (FetchPartition asked : topic.partitions()) {
+                var partition = new TopicPartition(topic.topic(), asked.partition());
+                if (!seen.add(partition) || seen.size() > MAX_PARTITIONS) {
+                    throw new InvalidRequestException("a fetch names a partition twice, or too many");
+                }
+                next.wanted.add(want(partition, asked));
+            }
+        }
+        fetchBuffers.tidy(next.sinceNanos, next.wanted.stream().allMatch(wanted -> wanted.bytes() == 0));
+        waiting = next;
+        look();
+        if (!next.answer.isDone()) {
+            next.lookAgainIn(request.maxWait());
+            next.lookAgainIn(START_MILLIS);
+        }
+        return next.answer;
+    }
+
+    private Wanted want(TopicPartition partition, FetchPartition asked) {
+        if (!ReceiptTopics.isReceiptsTopic(partition.topic())) {
+            return new Wanted(partition.topic(), asked, fetchBuffers.at(partition, asked.fetchOffset()), null);
+        }
+        CompletableFuture<PartitionData> receipt = ReceiptTopics.fetch(gatewayApp, partition, asked.fetchOffset());
+        receipt.thenRunAsync(this::look, thread);
+        return new Wanted(partition.topic(), asked, null, receipt);
+    }
+
+    private void look() {
+        Waiting fetch = waiting;
+        if (fetch == null) {
+            return;
+        }
+        long bytes = 0;
+        for (Wanted wanted : fetch.wanted) {
+            if (!wanted.isReady() && !fetch.hasWaited(START_MILLIS)) {
+                return;
+            }
+            bytes += wanted.isReady() ? wanted.bytes() : 0;
+        }
+        if (bytes >= Math.min(fetch.request.minBytes(), MAX_ANSWER_BYTES / 2)
+                || fetch.hasWaited(fetch.request.maxWaitMs())) {
+            waiting = null;
+            fetch.timers.forEach(timer -> timer.cancel(false));
+            fetch.answer.completeAsync(() -> build(fetch), Runnable::run);
+        }
+    }
+
+    private FetchResponseData build(Waiting fetch) {
+        var topics = new ArrayList<FetchableTopicResponse>();
+        int limit = Math.clamp(fetch.request.maxBytes(), 0, MAX_ANSWER_BYTES);
+        int used = 0;
+        for (Wanted wanted : fetch.wanted) {
+            PartitionData part =
+                    partOf(wanted, Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())), used == 0);
+            used += part.records().sizeInBytes();
+            if (topics.isEmpty() || !topics.getLast().topic().equals(wanted.topic)) {
+                topics.add(new FetchableTopicResponse().setTopic(wanted.topic));
+            }
+            topics.getLast().partitions().add(part);
+        }
+        return new FetchResponseData().setResponses(topics);
+    }
+
+    private PartitionData partOf(Wanted wanted, int maxBytes, boolean isFirst) {
+        int index = wanted.asked.partition();
+        if (!wanted.isReady()) {
+            return failed(index, new ReplicaNotAvailableException("No member has answered yet."));
+        }
+        if (wanted.tail == null) {
+            return Objects.requireNonNull(wanted.receipt).join();
+        }
+        PartitionData part = wanted.tail.answer(index, maxBytes, isFirst);
+        if (part.errorCode() != Errors.NONE.code()) {
+            fetchBuffers.drop(new TopicPartition(wanted.topic, index));
+        }
+        return part;
+    }
+
+    /** @param readUpTo an offset that the log is known to have reached since the span was found */
+    static PartitionData served(int partition, LogSpan span, long readUpTo, MemoryRecords records) {
+        long end = Math.max(span.end().nextOffset(), readUpTo);
+        return new PartitionData()
+                .setPartitionIndex(partition)
+                .setHighWatermark(end)
+                .setLastStableOffset(end)
+                .setLogStartOffset(span.start().nextOffset())
+                .setRecords(records);
+    }
+
+    static PartitionData failed(int partition, Throwable error) {
+        return new PartitionData()
+                .setPartitionIndex(partition)
+                .setErrorCode(ListOffsetsHandler.codeForReaders(error))
+                .setHighWatermark(FetchResponse.INVALID_HIGH_WATERMARK)
+                .setRecords(MemoryRecords.EMPTY);
+    }
+
+    public void close() {
+        if (waiting != null) {
+            waiting.timers.forEach(timer -> timer.cancel(false));
+        }
+        waiting = null;
+        fetchBuffers.close();
+    }
+}

@@ -1,0 +1,71 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.governance.Right;
+
+/** Answers ListOffsets. Times are the certified ones, which no publisher can set. */
+public final class ListOffsetsHandler {
+    private ListOffsetsHandler() {}
+
+    public static CompletableFuture<ListOffsetsResponseData> answer(GatewayApp gatewayApp, ListOffsetsRequest request) {
+        return Futures.forEach(
+                        request.topics(),
+                        topic -> Futures.forEach(topic.partitions(), asked -> answer(gatewayApp, topic.name(), asked))
+                                .thenApply(parts -> new ListOffsetsTopicResponse()
+                                        .setName(topic.name())
+                                        .setPartitions(parts)))
+                .thenApply(topics -> new ListOffsetsResponseData().setTopics(topics));
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> answer(
+            GatewayApp gatewayApp, String topic, ListOffsetsPartition asked) {
+        return gatewayApp
+                .partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
+                .thenCompose(partition -> find(gatewayApp.client(), partition, asked.timestamp()))
+                .exceptionally(error -> new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error)))
+                .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+            TallyClient client, TopicPartition partition, long time) {
+        if (time >= 0) {
+            return client.offsetAt(partition, time).thenCompose(offset -> messageAt(client, partition, offset));
+        }
+        return client.span(partition).thenCompose(span -> {
+            if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
+                return messageAt(client, partition, span.end().nextOffset() - 1);
+            }
+            Position place = time == ListOffsetsRequest.LATEST_TIMESTAMP ? span.end() : span.start();
+            return CompletableFuture.completedFuture(new ListOffsetsPartitionResponse().setOffset(place.nextOffset()));
+        });
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
+            TallyClient client, TopicPartition partition, long offset) {
+        return client.receiptAt(partition, offset)
+                .thenApply(found -> found.map(receipt -> new ListOffsetsPartitionResponse()
+                                .setOffset(offset)
+                                .setTimestamp(receipt.timeMillis()))
+                        .orElseGet(ListOffsetsPartitionResponse::new));
+    }
+
+    /** Consumers retry fewer errors than producers do, and all of them retry this one. */
+    static short codeForReaders(Throwable error) {
+        short code = KafkaErrors.codeOf(error);
+        return code == Errors.REQUEST_TIMED_OUT.code() || code == Errors.REPLICA_NOT_AVAILABLE.code()
+                ? Errors.NOT_LEADER_OR_FOLLOWER.code()
+                : code;
+    }
+}

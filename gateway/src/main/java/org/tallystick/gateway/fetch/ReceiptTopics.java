@@ -1,0 +1,62 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.governance.Right;
+
+/** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
+public final class ReceiptTopics {
+    private static final String PREFIX = "__receipts.";
+
+    private ReceiptTopics() {}
+
+    public static boolean isReceiptsTopic(@Nullable String topic) {
+        return topic != null && topic.startsWith(PREFIX);
+    }
+
+    /** The topic that a name stands for, which for all others is itself. */
+    public static @Nullable String topicBehind(@Nullable String topic) {
+        return topic != null && isReceiptsTopic(topic) ? topic.substring(PREFIX.length()) : topic;
+    }
+
+    /** Those of the message that it proves. */
+    private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp gatewayApp) {
+        return OutgoingBatch.verifiedHeaders(
+                receipt.publisherMember(gatewayApp.client().roster()),
+                receipt.publisher().app().name(),
+                receipt.timeMillis(),
+                receipt.chainHash());
+    }
+
+    /** One receipt for each fetch. It never fails. */
+    static CompletableFuture<PartitionData> fetch(GatewayApp gatewayApp, TopicPartition twin, long offset) {
+        return gatewayApp
+                .partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
+                .thenCompose(partition -> gatewayApp.client().span(partition).thenCompose(span -> {
+                    if (offset == span.end().nextOffset()) {
+                        return CompletableFuture.completedFuture(
+                                FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));
+                    }
+                    return gatewayApp.client().receiptAt(partition, offset).thenApply(found -> {
+                        Receipt receipt = found.orElseThrow(() ->
+                                new OffsetOutOfRangeException(partition + " does not hold offset " + offset + "."));
+                        var batch = new OutgoingBatch(offset, 0, 0, true);
+                        batch.add(
+                                new Content(null, receipt.encode(), List.of(), null),
+                                headersOf(receipt, gatewayApp),
+                                receipt.timeMillis());
+                        return FetchHandler.served(twin.partition(), span, offset + 1, batch.build());
+                    });
+                }))
+                .exceptionally(error -> FetchHandler.failed(twin.partition(), error));
+    }
+}

@@ -1,0 +1,93 @@
+package org.tallystick.gateway.groups;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.wire.MemoryShare;
+
+/** One member of a consumer group. ("Member" is taken: it is an organization that runs the exchange.) */
+final class GroupConsumer {
+    private static final long BYTES_AROUND_A_PART = 256;
+
+    final String id;
+    final String clientId;
+    final String clientHost;
+    private final MemoryShare memory;
+    private long chargedBytes;
+    JoinGroupRequestData terms;
+    byte[] assignment = {};
+    long heardAtMillis;
+
+    /** The answers that it waits for. While it does, it sends no heartbeats. */
+    @Nullable
+    CompletableFuture<JoinGroupResponseData> joining;
+
+    @Nullable
+    CompletableFuture<SyncGroupResponseData> syncing;
+
+    GroupConsumer(String id, GroupCoordinator.Caller caller, JoinGroupRequestData terms) {
+        this.id = id;
+        this.clientId = caller.clientId();
+        this.clientHost = caller.host();
+        this.memory = caller.memory();
+        this.terms = terms;
+    }
+
+    /** Its terms and its assignment outlive its connection, so its user is charged for them until {@link #release}. */
+    void charge() {
+        release();
+        chargedBytes = BYTES_AROUND_A_PART
+                + clientId.length()
+                + assignment.length
+                + terms.size(new ObjectSerializationCache(), JoinGroupRequestData.HIGHEST_SUPPORTED_VERSION)
+                + BYTES_AROUND_A_PART * terms.protocols().size();
+        memory.takeAnyway(chargedBytes);
+    }
+
+    void release() {
+        memory.give(chargedBytes);
+        chargedBytes = 0;
+    }
+
+    boolean speaks(String protocol) {
+        return terms.protocols().find(protocol) != null;
+    }
+
+    byte[] subscription(String protocol) {
+        return speaks(protocol) ? terms.protocols().find(protocol).metadata() : new byte[0];
+    }
+
+    long rebalanceTimeoutMillis() {
+        return terms.rebalanceTimeoutMs() < 0 ? terms.sessionTimeoutMs() : terms.rebalanceTimeoutMs();
+    }
+
+    boolean isSilent(long nowMillis) {
+        return joining == null && syncing == null && nowMillis - heardAtMillis > terms.sessionTimeoutMs();
+    }
+
+    void answerJoin(JoinGroupResponseData answer, long nowMillis) {
+        if (joining != null) {
+            heardAtMillis = nowMillis;
+            joining.complete(answer.setMemberId(id));
+            joining = null;
+        }
+    }
+
+    void answerSync(SyncGroupResponseData answer, long nowMillis) {
+        if (syncing != null) {
+            heardAtMillis = nowMillis;
+            syncing.complete(answer);
+            syncing = null;
+        }
+    }
+
+    /** Ends whatever it waits for. */
+    void turnAway(Errors error, long nowMillis) {
+        answerJoin(new JoinGroupResponseData().setErrorCode(error.code()), nowMillis);
+        answerSync(new SyncGroupResponseData().setErrorCode(error.code()), nowMillis);
+    }
+}

@@ -1,0 +1,235 @@
+package org.tallystick.gateway.groups;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.StepQueue;
+import org.tallystick.ledger.governance.Right;
+
+/** One app's consumer groups. Any thread may call it, and its own does the work. */
+public final class GroupCoordinator {
+    private static final int MAX_GROUPS = 2000;
+    private static final int MAX_NAME_LENGTH = 255;
+    private static final long TICK_MILLIS = 100;
+
+    /** Who sent a request. */
+    public record Caller(String clientId, String host, MemoryShare memory) {}
+
+    private final GatewayApp gatewayApp;
+    private final ServingClaim claim;
+    private final ScheduledExecutorService thread;
+    private final Map<String, ConsumerGroup> groups = new HashMap<>();
+    private final OffsetStore offsetStore;
+    private final Future<?> ticks;
+
+    /** @param thread the claim's */
+    public GroupCoordinator(GatewayApp gatewayApp, ServingClaim claim, ScheduledExecutorService thread) {
+        this.gatewayApp = gatewayApp;
+        this.claim = claim;
+        this.thread = thread;
+        this.offsetStore = new OffsetStore(gatewayApp, claim, thread);
+        this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Call it on its thread, once the claim is lost. */
+    public void close() {
+        ticks.cancel(false);
+        groups.values().forEach(group -> group.dissolve(now()));
+    }
+
+    private static long now() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void tick() {
+        groups.values().forEach(group -> group.onTime(now()));
+        groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
+    }
+
+    /**
+     * Takes any of the requests about groups. Each waits until no other gateway can be serving the app, so that a group never
+     * runs in two places.
+     *
+     * @param order of the connection, whose commits must be stored as they came
+     */
+    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller, StepQueue order) {
+        CompletableFuture<Map<TopicPartition, Errors>> ready =
+                OffsetStore.forConsumers(Futures.attempt(() -> objectionsTo(request))
+                        .thenCompose(objections -> claim.confirmed().thenApply(_ -> objections)));
+        return order.then(() -> ready.thenApplyAsync(objections -> route(request, caller, objections), thread))
+                .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
+    }
+
+    /** An offset can be committed only for a partition that exists, and that the app may read. */
+    private CompletableFuture<Map<TopicPartition, Errors>> objectionsTo(AbstractRequest request) {
+        Set<TopicPartition> partitions = request.data() instanceof OffsetCommitRequestData commit
+                ? OffsetMessages.bookmarksIn(commit).keySet()
+                : Set.of();
+        var objections = new ConcurrentHashMap<TopicPartition, Errors>();
+        return Futures.forEach(
+                        partitions,
+                        asked -> gatewayApp
+                                .partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                                .exceptionally(error -> {
+                                    ApiException cause = KafkaErrors.asKafkas(error);
+                                    if (!(cause instanceof UnknownTopicOrPartitionException
+                                            || cause instanceof TopicAuthorizationException)) {
+                                        throw cause;
+                                    }
+                                    objections.put(asked, Errors.forException(cause));
+                                    return asked;
+                                }))
+                .thenApply(_ -> objections);
+    }
+
+    private CompletableFuture<? extends ApiMessage> route(
+            AbstractRequest request, Caller caller, Map<TopicPartition, Errors> objections) {
+        if (claim.lost().isDone()) {
+            throw Errors.NOT_COORDINATOR.exception();
+        }
+        return switch (request.data()) {
+            case JoinGroupRequestData join -> group(join.groupId()).join(join, caller, now());
+            case SyncGroupRequestData sync -> group(sync.groupId()).sync(sync, now());
+            case HeartbeatRequestData beat ->
+                CompletableFuture.completedFuture(new HeartbeatResponseData()
+                        .setErrorCode(group(beat.groupId())
+                                .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
+                                .code()));
+            case LeaveGroupRequestData _ -> CompletableFuture.completedFuture(leave((LeaveGroupRequest) request));
+            case OffsetCommitRequestData commit -> commit(commit, objections);
+            case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
+            case DescribeGroupsRequestData names ->
+                Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
+            case ListGroupsRequestData filter -> list(filter);
+            default -> throw new IllegalArgumentException(request.apiKey() + " is not about groups");
+        };
+    }
+
+    private ConsumerGroup group(String name) {
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+            throw new InvalidGroupIdException("A group's name has 1 to 255 characters.");
+        }
+        if (groups.size() >= MAX_GROUPS && !groups.containsKey(name)) {
+            throw new CoordinatorLoadInProgressException("This app has too many active groups.");
+        }
+        return groups.computeIfAbsent(name, _ -> new ConsumerGroup());
+    }
+
+    private ApiMessage leave(LeaveGroupRequest request) {
+        ConsumerGroup group = group(request.data().groupId());
+        List<MemberResponse> outcomes = request.members().stream()
+                .map(leaver -> new MemberResponse()
+                        .setMemberId(leaver.memberId())
+                        .setGroupInstanceId(leaver.groupInstanceId())
+                        .setErrorCode(group.leave(leaver.memberId(), leaver.groupInstanceId(), now())
+                                .code()))
+                .toList();
+        return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commit(
+            OffsetCommitRequestData request, Map<TopicPartition, Errors> objections) {
+        Errors objection = group(request.groupId()).objectionToCommit(request, now());
+        if (objection != Errors.NONE) {
+            throw objection.exception();
+        }
+        Map<TopicPartition, Bookmark> bookmarks = OffsetMessages.bookmarksIn(request);
+        bookmarks.keySet().removeAll(objections.keySet());
+        OffsetCommitResponseData answer = OffsetMessages.answerTo(request, objections);
+        return bookmarks.isEmpty()
+                ? CompletableFuture.completedFuture(answer)
+                : offsetStore.commit(request.groupId(), bookmarks).thenApply(_ -> answer);
+    }
+
+    private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {
+        return Futures.forEach(
+                        request.groups(),
+                        asked -> offsetStore
+                                .read(asked.groupId())
+                                .thenApply(saved -> OffsetMessages.answerTo(asked, saved)))
+                .thenApply(answers -> new OffsetFetchResponse.Builder(answers)
+                        .build(request.version())
+                        .data());
+    }
+
+    private CompletableFuture<DescribedGroup> describe(String name) {
+        DescribedGroup described = group(name).describe().setGroupId(name);
+        return !described.members().isEmpty()
+                ? CompletableFuture.completedFuture(described)
+                : offsetStore
+                        .read(name)
+                        .thenApply(
+                                saved -> saved.byPartition().isEmpty() ? described.setGroupState("Dead") : described);
+    }
+
+    private CompletableFuture<ListGroupsResponseData> list(ListGroupsRequestData filter) {
+        return offsetStore
+                .names()
+                .thenApplyAsync(
+                        saved -> {
+                            var all = new TreeMap<>(groups);
+                            all.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
+                            saved.forEach(name -> all.putIfAbsent(name, new ConsumerGroup()));
+                            return new ListGroupsResponseData()
+                                    .setGroups(all.entrySet().stream()
+                                            .map(entry -> new ListedGroup()
+                                                    .setGroupId(entry.getKey())
+                                                    .setProtocolType(
+                                                            entry.getValue().protocolType())
+                                                    .setGroupState(
+                                                            entry.getValue().state().inKafka)
+                                                    .setGroupType("Classic"))
+                                            .filter(listed -> passes(filter.statesFilter(), listed.groupState())
+                                                    && passes(filter.typesFilter(), listed.groupType()))
+                                            .toList());
+                        },
+                        thread);
+    }
+
+    private static boolean passes(List<String> filter, String value) {
+        return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+    }
+}

@@ -1,0 +1,94 @@
+package org.tallystick.gateway.groups;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.tallystick.client.GroupTable;
+import org.tallystick.client.SavedPositions;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+
+/** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
+final class OffsetStore {
+    /** Below the time for which Kafka's consumers wait. */
+    private static final long TIMEOUT_SECONDS = 5;
+
+    private final GatewayApp gatewayApp;
+    private final List<TableWriter> tables;
+
+    OffsetStore(GatewayApp gatewayApp, ServingClaim claim, Executor thread) {
+        this.gatewayApp = gatewayApp;
+        this.tables = IntStream.range(0, GroupTable.COUNT)
+                .mapToObj(index -> new TableWriter(gatewayApp, index, claim, thread))
+                .toList();
+    }
+
+    /** A native reader of the same name may have saved at any time, since it needs no claim for that. */
+    CompletableFuture<Bookmarks> read(String group) {
+        return forConsumers(tableOf(group)
+                .read()
+                .thenCombine(
+                        gatewayApp.client().savedPositions(group).loadOwn(),
+                        (table, saved) -> table.get(group).unlessFollowedBy(saved)));
+    }
+
+    CompletableFuture<Void> commit(String group, Map<TopicPartition, Bookmark> bookmarks) {
+        return forConsumers(tableOf(group).commit(group, takeOverFromNativeReader(group), bookmarks));
+    }
+
+    CompletableFuture<List<String>> names() {
+        return forConsumers(Futures.forEach(tables, table -> table.read().thenApply(GroupTable::groups))
+                .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
+    }
+
+    private TableWriter tableOf(String group) {
+        return tables.get(GroupTable.indexOf(group));
+    }
+
+    /**
+     * Fences a native reader that has saved since the group last committed, or its next save would undo this commit. Its
+     * register exists then, so this takes no further ID.
+     */
+    private CompletableFuture<Bookmarks> takeOverFromNativeReader(String group) {
+        SavedPositions reader = gatewayApp.client().savedPositions(group);
+        return tableOf(group)
+                .read()
+                .thenCombine(
+                        reader.loadOwn(),
+                        (table, saved) -> saved.nativeSaves() > table.get(group).nativeSaves())
+                .thenCompose(hasSaved -> hasSaved
+                        ? reader.takeOverOwn().whenComplete((_, _) -> reader.close())
+                        : CompletableFuture.completedFuture(Bookmarks.NONE));
+    }
+
+    /** Bounds the wait, and turns a failure into one that consumers know in answer to any request about groups. */
+    static <T> CompletableFuture<T> forConsumers(CompletableFuture<T> result) {
+        return result.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(error -> {
+            ApiException cause = KafkaErrors.asKafkas(error);
+            throw switch (cause) {
+                // Here the second means that an earlier gateway's last write has come in between.
+                case RetriableException _, OutOfOrderSequenceException _ ->
+                    new CoordinatorNotAvailableException(cause.getMessage());
+                case PolicyViolationException _, AuthorizationException _ ->
+                    new GroupAuthorizationException(cause.getMessage());
+                default -> cause;
+            };
+        });
+    }
+}

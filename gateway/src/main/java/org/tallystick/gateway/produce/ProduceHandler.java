@@ -1,0 +1,171 @@
+package org.tallystick.gateway.produce;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.StepQueue;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.roster.Names;
+
+/** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
+public final class ProduceHandler {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private static final int MAX_PARTITIONS = 16_384;
+    private static final long UNKNOWN_OFFSET = -1;
+
+    private final GatewayApp gatewayApp;
+    private final IdempotentProducers idempotent;
+    private @Nullable Publisher plain;
+
+    /** Set once the governance log has shown it. A revocation is for good. */
+    private volatile @Nullable ApiException revocation;
+
+    /** @param thread the claim's */
+    public ProduceHandler(GatewayApp gatewayApp, ServingClaim claim, Executor thread, Duration producerIdle) {
+        this.gatewayApp = gatewayApp;
+        this.idempotent = new IdempotentProducers(gatewayApp.client(), claim, thread, producerIdle);
+    }
+
+    public static ApiException noTransactions() {
+        // The one error at which every client gives up at once.
+        return new TransactionalIdAuthorizationException(
+                "Tallystick has no transactions. Remove transactional.id: an idempotent producer is exactly-once in each partition.");
+    }
+
+    /** The ID means nothing until the producer first sends, so nothing is stored. */
+    public static InitProducerIdResponseData newProducerId(InitProducerIdRequest request) {
+        return request.data().transactionalId() != null
+                ? new InitProducerIdResponseData().setErrorCode(KafkaErrors.codeOf(noTransactions()))
+                : new InitProducerIdResponseData()
+                        .setProducerId(RANDOM.nextLong(1L << 62))
+                        .setProducerEpoch((short) 0);
+    }
+
+    /** @param order of the connection, whose batches must reach the publishers as they came */
+    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, MemoryShare memory, StepQueue order) {
+        if (request.data().topicData().stream()
+                        .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
+                        .sum()
+                > MAX_PARTITIONS) {
+            throw new InvalidRequestException("a produce request names too many partitions");
+        }
+        return Futures.forEach(
+                        request.data().topicData(),
+                        topic -> Futures.forEach(
+                                        topic.partitionData(),
+                                        part -> answer(topic.name(), part, request.timeout(), memory, order))
+                                .thenApply(parts -> new TopicProduceResponse()
+                                        .setName(topic.name())
+                                        .setPartitionResponses(parts)))
+                .thenApply(
+                        topics -> new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics)));
+    }
+
+    private CompletableFuture<PartitionProduceResponse> answer(
+            String topic, PartitionProduceData part, int timeoutMillis, MemoryShare memory, StepQueue order) {
+        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
+        return Futures.attempt(() -> publish(topic, part, memory, order))
+                .thenApply(ProduceHandler::baseOffsetOf)
+                .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
+                .handle((offset, error) -> {
+                    if (error == null) {
+                        return response.setBaseOffset(offset);
+                    }
+                    ApiException cause = answerFor(error);
+                    return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
+                });
+    }
+
+    /**
+     * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
+     * {@link #permitted} stops here is refused for good.
+     */
+    private ApiException answerFor(Throwable error) {
+        ApiException cause = KafkaErrors.asKafkas(error);
+        if (KafkaErrors.is(Failure.REVOKED, error)) {
+            revocation = cause;
+        }
+        boolean wasUnderWay = KafkaErrors.causeOf(error) instanceof ClientException;
+        return wasUnderWay && cause instanceof AuthorizationException
+                ? new TimeoutException("The batch may or may not be logged. " + cause.getMessage())
+                : cause;
+    }
+
+    private CompletableFuture<TopicPartition> permitted(String topic, int index) {
+        ApiException revoked = revocation;
+        return revoked != null
+                ? CompletableFuture.failedFuture(revoked)
+                : gatewayApp.partition(topic, index, Right.PUBLISH);
+    }
+
+    /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
+    private CompletableFuture<List<Receipt>> publish(
+            String topic, PartitionProduceData part, MemoryShare memory, StepQueue order) {
+        IncomingBatch batch = IncomingBatch.of(part.records());
+        boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
+        int charged = isTaken ? batch.bytes() : 0;
+        CompletableFuture<TopicPartition> allowed = isTaken
+                ? permitted(topic, part.index())
+                : CompletableFuture.failedFuture(
+                        batch.isTooLarge()
+                                ? IncomingBatch.tooLarge()
+                                : new NotEnoughReplicasException(memory.describeLack()));
+        // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
+        CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
+                ? idempotent.publish(
+                        new TopicPartition(topic, part.index()),
+                        batch,
+                        allowed.thenCompose(_ -> gatewayApp.topic(topic)))
+                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
+                        .thenCompose(sent -> sent);
+        return receipts.whenComplete((_, _) -> memory.give(charged));
+    }
+
+    /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
+    private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, IncomingBatch batch) {
+        return Futures.forEach(plainPublisher().sendTogether(partition, null, batch.contents()), receipt -> receipt);
+    }
+
+    private synchronized Publisher plainPublisher() {
+        if (plain == null) {
+            plain = gatewayApp.client().newPublisher(PublisherOptions.DEFAULT);
+        }
+        return plain;
+    }
+
+    /** Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between. */
+    private static long baseOffsetOf(List<Receipt> receipts) {
+        long first = receipts.getFirst().offset();
+        return receipts.getLast().offset() == first + receipts.size() - 1 ? first : UNKNOWN_OFFSET;
+    }
+}

@@ -1,0 +1,93 @@
+package org.tallystick.gateway.produce;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stretch of one Kafka producer's records in one partition, and the sequence numbers of one publisher ID that they take.
+ *
+ * <p>A run is certified in the handover log before anything is sent under it. So a batch has the same ID and numbers whichever
+ * gateway process sends it, and the log takes it once (P4). The producer moves on to another run only when it is certain
+ * where this one ends: either all that could ever be logged under it is acknowledged, or its ID has expired.
+ *
+ * <p>A <i>position</i> is Kafka's sequence number, except that it does not wrap round.
+ */
+final class SequenceRun {
+    private static final long OPEN = Long.MAX_VALUE;
+
+    final SharedIds.Id id;
+    final long firstPosition;
+    final long firstSequence;
+
+    private long endPosition = OPEN;
+    private long sentUpTo;
+
+    /** True if this process began it, or has since logged a slice under it, after which no earlier process can. */
+    private boolean isOwn;
+
+    private boolean hasFailed;
+    private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<Void> ending;
+
+    SequenceRun(SharedIds.Id id, long firstPosition, long firstSequence, boolean isOwn) {
+        this.id = id;
+        this.firstPosition = firstPosition;
+        this.firstSequence = firstSequence;
+        this.sentUpTo = firstPosition;
+        this.isOwn = isOwn;
+    }
+
+    long sequenceAt(long position) {
+        return firstSequence + position - firstPosition;
+    }
+
+    long endPosition() {
+        return endPosition;
+    }
+
+    long sentUpTo() {
+        return sentUpTo;
+    }
+
+    boolean isOpen() {
+        return endPosition == OPEN;
+    }
+
+    /** If not, a slice that this process does not await may yet be logged, and only the log knows where the run stands. */
+    boolean isCertain() {
+        return isOwn && !hasFailed;
+    }
+
+    void onOwnSliceLogged() {
+        isOwn = true;
+    }
+
+    boolean isSettled() {
+        return settled.isDone();
+    }
+
+    /** Meanwhile nothing may be sent under it. */
+    boolean isEnding() {
+        return ending != null && !ending.isDone();
+    }
+
+    /** @param outcome completes on the owning thread */
+    void onSent(long upToPosition, CompletableFuture<?> outcome) {
+        boolean isNew = upToPosition > sentUpTo;
+        sentUpTo = Math.max(sentUpTo, upToPosition);
+        settled = CompletableFuture.allOf(settled, outcome.handle((_, error) -> hasFailed |= error != null && isNew));
+    }
+
+    /** Ends it after what has been sent, if all of that is acknowledged. Otherwise it stays open, and is no longer certain. */
+    CompletableFuture<Void> end() {
+        if (ending == null) {
+            ending = settled.thenRun(() -> endAt(isCertain() ? sentUpTo : OPEN));
+        }
+        return ending;
+    }
+
+    /** It is proven that the log will never hold the record at this position under this run. */
+    void endAt(long position) {
+        endPosition = Math.min(endPosition, position);
+    }
+}

@@ -1,0 +1,106 @@
+package org.tallystick.gateway.wire;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.Names;
+
+/** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
+public final class GatewayApp {
+    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final TallyClient client;
+    private final String member;
+    private final String name;
+
+    /** The client keeps a topic as it first found it, while members may change its access or delete it. */
+    private final Map<String, Topic> latest = new ConcurrentHashMap<>();
+
+    private volatile long refreshedAtNanos = System.nanoTime();
+    private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
+
+    public GatewayApp(TallyClient client, String member, String name) {
+        this.client = client;
+        this.member = member;
+        this.name = name;
+    }
+
+    public TallyClient client() {
+        return client;
+    }
+
+    public String name() {
+        return member + "/" + name;
+    }
+
+    /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic. */
+    public CompletableFuture<Topic> topic(@Nullable String topic) {
+        if (topic == null || !Names.isValid(topic)) {
+            return CompletableFuture.failedFuture(new InvalidTopicException(
+                    "A topic's name is 1 to 249 letters, digits, dots, dashes and underscores."));
+        }
+        if (System.nanoTime() - refreshedAtNanos > REFRESH_NANOS) {
+            refresh();
+        }
+        Topic known = latest.get(topic);
+        return (known != null
+                        ? CompletableFuture.completedFuture(known)
+                        : client.topic(topic).thenApply(found -> latest.computeIfAbsent(topic, _ -> found)))
+                .thenApply(found -> {
+                    if (found.isDeleted()) {
+                        throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
+                    }
+                    return found;
+                });
+    }
+
+    /** Never fails: without a quorum, what is known stands. */
+    private synchronized CompletableFuture<?> refresh() {
+        if (refreshing.isDone()) {
+            refreshedAtNanos = System.nanoTime();
+            refreshing = client.governance()
+                    .read(catalog -> {
+                        latest.replaceAll(
+                                (topic, known) -> catalog.everCreated(topic).orElse(known));
+                        return latest.size();
+                    })
+                    .exceptionally(_ -> null);
+        }
+        return refreshing;
+    }
+
+    /**
+     * Fails with Kafka's error unless the partition exists and the governance log lets this app use it so. The members enforce
+     * that in any case: this only finds the right error for the client.
+     */
+    public CompletableFuture<TopicPartition> partition(@Nullable String topic, int index, Right right) {
+        return topic(topic)
+                .thenCompose(found -> allows(found, right)
+                        ? CompletableFuture.completedFuture(found)
+                        : refresh().thenCompose(_ -> topic(topic)))
+                .thenApply(found -> {
+                    if (index < 0 || index >= found.partitionCount()) {
+                        throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
+                    }
+                    if (!allows(found, right)) {
+                        throw new TopicAuthorizationException(
+                                name() + " may not " + right.verb() + " the topic '" + topic
+                                        + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
+                    }
+                    return new TopicPartition(found.name(), index);
+                });
+    }
+
+    private boolean allows(Topic topic, Right right) {
+        return topic.access().of(right).includes(member, name);
+    }
+}

@@ -1,0 +1,110 @@
+package org.tallystick.gateway.wire;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+
+/** The port that Kafka clients connect to. */
+public final class KafkaListener implements AutoCloseable {
+    private static final int READ_BYTES = 256 * Limits.KIB;
+
+    private final EventLoopGroup threads;
+    private final PasswordChecks passwordChecks = new PasswordChecks();
+    private final UserShares shares = new UserShares();
+    private final Channel port;
+
+    /** It accepts nobody until {@link #open}. */
+    public KafkaListener(
+            InetSocketAddress address, LoginPolicy loginPolicy, int threadCount, RequestHandler.Source sessions)
+            throws IOException {
+        if (loginPolicy instanceof LoginPolicy.Open && !address.getAddress().isLoopbackAddress()) {
+            throw new IOException("Anyone who reaches " + address
+                    + " could publish as this app, so only loopback may go without TLS and passwords");
+        }
+        SslContext tls = loginPolicy instanceof LoginPolicy.ByPassword locked ? tlsOf(locked) : null;
+        threads = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
+        var bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.AUTO_READ, false)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(Limits.KIB, 16 * Limits.KIB, READ_BYTES))
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        admit(channel, tls, new Login(loginPolicy, passwordChecks.of(channel), sessions), sessions);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        port = bound.channel();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IOException(
+                    "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+        }
+    }
+
+    private static SslContext tlsOf(LoginPolicy.ByPassword locked) throws IOException {
+        try {
+            return SslContextBuilder.forServer(
+                            locked.certificateChain().toFile(),
+                            locked.privateKey().toFile())
+                    .build();
+        } catch (IllegalArgumentException e) {
+            throw new IOException(
+                    e.getMessage() + ". The certificate and an unencrypted PKCS #8 key must be PEM files", e);
+        }
+    }
+
+    private void admit(SocketChannel channel, @Nullable SslContext tls, Login login, RequestHandler.Source sessions) {
+        shares.addStranger(channel);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        var kafkaConnection = new KafkaConnection(channel, login, shares, sessions);
+        channel.pipeline().addLast(new RequestDecoder(kafkaConnection), kafkaConnection);
+    }
+
+    public void open() {
+        port.config().setAutoRead(true);
+    }
+
+    public void stopAccepting() {
+        port.close();
+    }
+
+    public int port() {
+        return ((InetSocketAddress) port.localAddress()).getPort();
+    }
+
+    /** One of its threads, for state that several connections share. */
+    public ScheduledExecutorService nextThread() {
+        return threads.next();
+    }
+
+    @Override
+    public void close() {
+        passwordChecks.close();
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

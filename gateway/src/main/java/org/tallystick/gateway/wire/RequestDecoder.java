@@ -1,0 +1,55 @@
+package org.tallystick.gateway.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+
+/** Cuts the stream into requests. Each is copied to the heap, because what is decoded from it points into it. */
+final class RequestDecoder extends ByteToMessageDecoder {
+    static final int MAX_BYTES = 16 * Limits.MIB;
+
+    private final KafkaConnection kafkaConnection;
+    private int length;
+
+    /** It grows as the bytes come, so that merely announcing a large request takes no memory. */
+    private @Nullable ByteBuffer frame;
+
+    RequestDecoder(KafkaConnection kafkaConnection) {
+        this.kafkaConnection = kafkaConnection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        if (!context.channel().isActive()) {
+            in.skipBytes(in.readableBytes());
+            return;
+        }
+        if (frame == null) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            length = in.readInt();
+            if (length < 0 || length > MAX_BYTES) {
+                throw new DecoderException("a request claims to have " + length + " bytes");
+            }
+            kafkaConnection.onRequestBegins(length);
+            frame = ByteBuffer.allocate(0);
+        }
+        int count = Math.min(length - frame.position(), in.readableBytes());
+        if (count > frame.remaining()) {
+            int capacity = Math.min(length, 2 * (frame.position() + count));
+            kafkaConnection.charge(capacity - frame.capacity());
+            frame = ByteBuffer.allocate(capacity).put(frame.flip());
+        }
+        in.readBytes(frame.array(), frame.position(), count);
+        if (frame.position(frame.position() + count).position() == length) {
+            out.add(frame.flip());
+            frame = null;
+        }
+    }
+}

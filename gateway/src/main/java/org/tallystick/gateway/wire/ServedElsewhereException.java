@@ -1,0 +1,10 @@
+package org.tallystick.gateway.wire;
+
+/** Another gateway serves the app. The message says which, and what to do. */
+public final class ServedElsewhereException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public ServedElsewhereException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,39 @@
+package org.tallystick.ledger.crypto;
+
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+
+/** Why something is signed. The signed bytes name the purpose, algorithm and exchange, so none can be reused. */
+public enum SignaturePurpose {
+    /** A node's statements: its votes and the like. */
+    ENVELOPE("envelope"),
+    /** A node's word on how long its clients wait. */
+    WAIT("wait"),
+    /** A publisher's slices. */
+    REQUEST("request"),
+    /** A member's consent to a new group. */
+    CHARTER("charter"),
+    /** A member's approval or rejection of a motion. */
+    VOTE("vote"),
+    /** A node's word on what it holds, for a recovery. */
+    REPORT("report"),
+    /** A member's consent to a recovery. */
+    RECOVERY("recovery"),
+    /** A member's word that an app is its own. */
+    CREDENTIAL("credential"),
+    /** A member's word that it agrees to a roster. */
+    ROSTER("roster"),
+    /** A node's or app's word that a TLS key is its own. */
+    TLS_KEY("tls-key");
+
+    private final String label;
+
+    SignaturePurpose(String name) {
+        label = "tallystick/1/ed25519/" + name;
+    }
+
+    /** The bytes to sign. */
+    public byte[] message(Digest exchange, Encodable body) {
+        return new ByteWriter().string(label).put(exchange).put(body).toArray();
+    }
+}

@@ -1,0 +1,59 @@
+package org.tallystick.ledger.governance;
+
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Roster;
+
+/** The limits that the members have agreed on, and what each has laid down for its own apps. */
+public final class AgreedLimits {
+    /** By member, or by the empty name for all. */
+    private final Map<String, Map<Limit, Long>> limits = new HashMap<>();
+
+    private final Map<String, Map<String, Long>> appRates = new HashMap<>();
+    private final Map<String, AppSet> creators = new HashMap<>();
+
+    private final Roster founding;
+
+    AgreedLimits(Roster founding) {
+        this.founding = founding;
+    }
+
+    /** @param member empty for the value that holds for those without one of their own */
+    public long limit(Limit limit, String member) {
+        Long own = limits.getOrDefault(member, Map.of()).get(limit);
+        return own != null
+                ? own
+                : limits.getOrDefault("", Map.of()).getOrDefault(limit, FoundingLimits.of(limit, founding));
+    }
+
+    /** In bytes a second. A member can only lower the agreed limit. */
+    public long rateOf(String member, String app) {
+        return Math.min(limit(Limit.APP_RATE, member), appRatesOf(member).getOrDefault(app, Retention.UNLIMITED));
+    }
+
+    /** The rates that a member has set for single apps. */
+    public Map<String, Long> appRatesOf(String member) {
+        return Collections.unmodifiableMap(appRates.getOrDefault(member, Map.of()));
+    }
+
+    /** The apps that may create topics for a member: all its own, until it says otherwise. */
+    public AppSet creatorsOf(String member) {
+        AppSet chosen = creators.get(member);
+        return chosen != null ? chosen : AppSet.of(member);
+    }
+
+    void set(Limit limit, String member, long value) {
+        limits.computeIfAbsent(member, any -> new EnumMap<>(Limit.class)).put(limit, value);
+    }
+
+    void setRate(String member, String app, long bytesPerSecond) {
+        appRates.computeIfAbsent(member, any -> new HashMap<>()).put(app, bytesPerSecond);
+    }
+
+    void setCreators(String member, AppSet apps) {
+        creators.put(member, apps);
+    }
+}

@@ -1,0 +1,109 @@
+package org.tallystick.ledger.governance;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/** Who may create which topic. */
+public final class TopicCreationRules {
+    private TopicCreationRules() {}
+
+    /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */
+    public static Optional<String> namespaceOf(String topic, Roster roster) {
+        return roster.members().stream()
+                .map(Member::name)
+                .filter(member -> topic.startsWith(member + "."))
+                .max(Comparator.comparingInt(String::length));
+    }
+
+    /** What comes of the command as an app's own record. An objection says who could grant it. */
+    public static ChangeEffect byApp(CreateTopic command, AppId app, Catalog catalog) {
+        Roster roster = catalog.roster();
+        if (app.member() >= roster.members().size()) {
+            return ChangeEffect.impossible("there is no such member");
+        }
+        String member = roster.memberName(app.member());
+        String namespace = namespaceOf(command.name(), roster).orElse(member);
+        if (catalog.revocations().heightOf(member, app) != Revocations.NEVER) {
+            return ChangeEffect.impossible(
+                    "the app's credential has been revoked, and only " + member + " can issue another");
+        }
+        if (!namespace.equals(member)) {
+            return ChangeEffect.impossible("the name is in the namespace of " + namespace
+                    + ", which can create it. Names that begin with '" + member + ".' are yours");
+        }
+        if (!catalog.rules().creatorsOf(member).includes(member, app.name())) {
+            return ChangeEffect.impossible(
+                    member + " does not let its app " + app.name() + " create topics, which its authority can change");
+        }
+        ChangeEffect changeEffect = forOwner(command, member, catalog);
+        if (changeEffect.objection() != null || changeEffect.ownAffairOf() != null) {
+            return changeEffect;
+        }
+        return ChangeEffect.impossible(excess(command, member, catalog) + ", which "
+                + MotionEffect.of(List.of(), catalog).whoCanGrant() + " can raise");
+    }
+
+    static ChangeEffect byMotion(CreateTopic command, Catalog catalog) {
+        return namespaceOf(command.name(), catalog.roster())
+                .map(owner -> forOwner(command, owner, catalog))
+                .orElseGet(() ->
+                        ChangeEffect.impossible("a proposed topic's name must begin with its owner's name and a dot"));
+    }
+
+    private static ChangeEffect forOwner(CreateTopic command, String owner, Catalog catalog) {
+        Topic existing = catalog.everCreated(command.name()).orElse(null);
+        if (existing != null) {
+            return ChangeEffect.impossible(
+                    existing.isDeleted()
+                            ? "a topic of that name has been deleted, and the name can never be used again"
+                            : "a topic of that name exists");
+        }
+        Topic topic = catalog.topicTable()
+                .place(command, owner, catalog.head().height())
+                .orElse(null);
+        if (topic == null) {
+            return ChangeEffect.impossible("no group has room for " + command.partitionCount() + " more partitions");
+        }
+        Access access = topic.access();
+        String terms = command.partitionCount() + " partitions over at most " + command.spread() + " groups, retention "
+                + Amounts.of(command.retention()) + ", publishers " + access.publishers() + ", readers "
+                + access.readers() + (command.checksSignatures() ? ", all signatures checked" : "");
+        return catalog.withMembers(
+                Stream.concat(access.publishers().members(), access.readers().members()),
+                () -> ChangeEffect.of(
+                        excess(command, owner, catalog) == null ? owner : null,
+                        List.of(new Difference("topic " + command.name(), null, terms)),
+                        () -> {
+                            catalog.topicTable().add(topic);
+                            catalog.publisherRules().onCreated(topic);
+                        }));
+    }
+
+    /** The limit that the topic would break, or null. */
+    private static @Nullable String excess(CreateTopic command, String owner, Catalog catalog) {
+        boolean isCommon = !command.name().startsWith(owner + ".");
+        TopicTable.Holdings after = catalog.topicTable().heldBy(owner).plus(isCommon, command.partitionCount());
+        int groups = catalog.roster().groups().size();
+        for (Limit limit : Limit.values()) {
+            long wanted = switch (limit) {
+                case TOPICS -> after.topics();
+                case COMMON_TOPICS -> isCommon ? after.commonTopics() : 0;
+                case PARTITIONS -> (after.partitions() + groups - 1) / groups;
+                case RETENTION -> command.retention().millis();
+                case MEMBER_RATE, APP_RATE, RETAINED_BYTES, GOVERNANCE_BYTES -> 0;
+            };
+            long allowed = catalog.rules().limit(limit, owner);
+            if (wanted > allowed) {
+                return owner + " would exceed its limit '" + limit.label() + "' of " + limit.describe(allowed)
+                        + (limit == Limit.PARTITIONS ? " (those of deleted topics count)" : "");
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,58 @@
+package org.tallystick.node;
+
+import java.util.function.Consumer;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.peers.PeerReceiver;
+import org.tallystick.node.peers.PeerSender;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.device.Disk;
+
+/**
+ * Where a node's parts meet its network and disk. The shipped node uses {@link #DIRECT}; tests put their own parts in
+ * between. Every sink handed out here may be kept and called from any thread, and every sink returned must allow that
+ * too, and must not block.
+ */
+public interface Interceptors {
+    Interceptors DIRECT = new Interceptors() {};
+
+    default Disk disk(Disk real) {
+        return real;
+    }
+
+    /** Smaller ones let a test fill a disk with little data. */
+    default StoreOptions storeSizes() {
+        return StoreOptions.DEFAULT;
+    }
+
+    /** Where to connect to a peer. Asked at each attempt. Each connection carries messages from the end that made it. */
+    default Address peerAddress(int member, Address listed) {
+        return listed;
+    }
+
+    /** Returns what the node sends through. */
+    default PeerSender toPeers(PeerSender network) {
+        return network;
+    }
+
+    /** Returns what is given each decoded message, before it is inspected. */
+    default PeerReceiver fromPeers(PeerReceiver node) {
+        return node;
+    }
+
+    /** Called for each client connection. Returns what the node answers through. */
+    default Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
+        return network;
+    }
+
+    /**
+     * Called for each client connection. Returns what is given each decoded request.
+     *
+     * @param network sends straight to that client, past {@link #toClient}
+     */
+    default Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
+        return node;
+    }
+}

@@ -1,0 +1,101 @@
+package org.tallystick.node.local;
+
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A child process that cannot outlive this one. A small shell beside it reads signal names from a pipe, and kills the
+ * child when the pipe closes. That works even if this process dies by kill -9 while the child is paused.
+ */
+public final class ChildProcess {
+    /** Holds the child back until its keeper is running. {@code exec} keeps the process ID. */
+    private static final String GATE = "read go && exec \"$@\"";
+
+    private static final String KEEPER =
+            "trap '' INT TERM HUP PIPE; while read signal; do kill -s \"$signal\" \"$1\"; echo; done; kill -s KILL \"$1\"";
+
+    private final Process process;
+    private final Process keeper;
+
+    private ChildProcess(Process process, Process keeper) {
+        this.process = process;
+        this.keeper = keeper;
+    }
+
+    /** Both of the child's outputs are appended to {@code log}. */
+    public static ChildProcess start(List<String> command, Path log) throws IOException {
+        var gated = new ArrayList<>(List.of("/bin/sh", "-c", GATE, "gate"));
+        gated.addAll(command);
+        Process process = new ProcessBuilder(gated)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+                .start();
+        try {
+            Process keeper = new ProcessBuilder("/bin/sh", "-c", KEEPER, "keeper", Long.toString(process.pid()))
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            // The ID may be given to another process afterwards, which the keeper must not kill.
+            process.onExit().thenRun(keeper::destroyForcibly);
+            process.getOutputStream().write('\n');
+            process.getOutputStream().flush();
+            return new ChildProcess(process, keeper);
+        } catch (IOException e) {
+            process.destroyForcibly();
+            throw e;
+        }
+    }
+
+    public Process process() {
+        return process;
+    }
+
+    /** SIGSTOP: it freezes with its connections open. */
+    public void pause() {
+        signal("STOP");
+    }
+
+    public void resume() {
+        signal("CONT");
+    }
+
+    /** SIGKILL. Returns once it is gone. */
+    public void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    /** SIGTERM. Returns at once. */
+    public void askToStop() {
+        process.toHandle().destroy();
+        resume();
+    }
+
+    /** Returns the exit code, killing the process if it has not ended in time. */
+    public int awaitExit(Duration patience) {
+        process.onExit()
+                .completeOnTimeout(process, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        kill();
+        return process.exitValue();
+    }
+
+    private synchronized void signal(String name) {
+        try {
+            BufferedWriter commands = keeper.outputWriter();
+            commands.write(name + "\n");
+            commands.flush();
+            BufferedReader confirmations = keeper.inputReader();
+            confirmations.readLine();
+        } catch (IOException e) {
+            if (process.isAlive()) {
+                throw new UncheckedIOException("Cannot send SIG" + name + " to process " + process.pid(), e);
+            }
+        }
+    }
+}

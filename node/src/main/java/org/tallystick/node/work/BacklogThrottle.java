@@ -1,0 +1,59 @@
+package org.tallystick.node.work;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * Spreads out the reads of subscribers that are far behind, so that a crowd of them does not take the processors and the
+ * disk from live traffic. Their allowance grows with the live rate, because they must outrun it to reach the head. A node
+ * with little live traffic has nothing to protect, and lets them read at full speed.
+ */
+final class BacklogThrottle {
+    private static final int BUSY_SLICES_PER_SECOND = 500;
+    private static final int BYTES_PER_LIVE_BYTE = 2;
+    private static final long MAX_BURST_BYTES = Limits.MIB;
+    private static final long WINDOW_NANOS = 250_000_000;
+
+    private final double bytesPerNano;
+    // Only the replica's thread writes these, and it never waits for a reader.
+    private final AtomicLong liveSlices = new AtomicLong();
+    private final AtomicLong liveBytes = new AtomicLong();
+
+    private double allowanceBytes;
+    private long refilledAtNanos;
+    private long refilledAtLiveBytes;
+    private long windowStartNanos;
+    private long windowStartSlices;
+    private boolean isBusy;
+
+    BacklogThrottle(int mibPerSecond, long nowNanos) {
+        bytesPerNano = (double) mibPerSecond * Limits.MIB / 1e9;
+        refilledAtNanos = nowNanos;
+        windowStartNanos = nowNanos;
+    }
+
+    void onLive(int slices, long bytes) {
+        liveSlices.setRelease(liveSlices.getPlain() + slices);
+        liveBytes.setRelease(liveBytes.getPlain() + bytes);
+    }
+
+    synchronized boolean mayRead(long nowNanos) {
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            long slices = liveSlices.get();
+            isBusy = (slices - windowStartSlices) * 1e9 / (nowNanos - windowStartNanos) > BUSY_SLICES_PER_SECOND;
+            windowStartNanos = nowNanos;
+            windowStartSlices = slices;
+        }
+        long live = liveBytes.get();
+        double earned =
+                (nowNanos - refilledAtNanos) * bytesPerNano + (live - refilledAtLiveBytes) * BYTES_PER_LIVE_BYTE;
+        allowanceBytes = isBusy ? Math.min(allowanceBytes + earned, MAX_BURST_BYTES) : MAX_BURST_BYTES;
+        refilledAtNanos = nowNanos;
+        refilledAtLiveBytes = live;
+        return allowanceBytes > 0;
+    }
+
+    synchronized void onRead(int bytes) {
+        allowanceBytes -= bytes;
+    }
+}

@@ -1,0 +1,57 @@
+package org.tallystick.node.work;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.tallystick.consensus.Replica;
+
+/**
+ * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
+ * does, by refusing or by no longer reading.
+ */
+public final class ReplicaInbox {
+    /** What each inbox may use of one turn, on average. */
+    static final long SHARE_NANOS = 250_000;
+
+    /** A collector's pause is charged to whoever was running, so a debt has a limit. */
+    private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
+
+    private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
+    private final Runnable wakeReplica;
+    private final Runnable whenEmpty;
+    private long creditNanos;
+
+    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty) {
+        this.wakeReplica = wakeReplica;
+        this.whenEmpty = whenEmpty;
+    }
+
+    public void add(Consumer<Replica> input) {
+        inputs.add(input);
+        wakeReplica.run();
+    }
+
+    boolean isEmpty() {
+        return inputs.isEmpty();
+    }
+
+    /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
+    boolean takeShare(Replica replica) {
+        creditNanos = Math.min(SHARE_NANOS, creditNanos + SHARE_NANOS);
+        if (inputs.isEmpty()) {
+            return false;
+        }
+        long start = System.nanoTime();
+        long usedNanos = 0;
+        for (Consumer<Replica> input; usedNanos < creditNanos && (input = inputs.poll()) != null; ) {
+            input.accept(replica);
+            usedNanos = System.nanoTime() - start;
+        }
+        creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - usedNanos);
+        if (inputs.isEmpty()) {
+            whenEmpty.run();
+            return false;
+        }
+        return creditNanos <= 0;
+    }
+}

@@ -1,0 +1,45 @@
+package org.tallystick.serving;
+
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.tallystick.ledger.governance.Topic;
+
+/** The partitions that this node hosts, and how far each has been announced as certified. */
+final class PartitionHeights {
+    private static final long NOT_HOSTED = -1;
+
+    private final Long2LongHashMap byPartition = new Long2LongHashMap(NOT_HOSTED);
+    private final IntHashSet checkingSignatures = new IntHashSet();
+
+    boolean isHosted(int partition) {
+        return byPartition.get(partition) != NOT_HOSTED;
+    }
+
+    /** 0 for a partition that is empty or not hosted. */
+    long of(int partition) {
+        return Math.max(0, byPartition.get(partition));
+    }
+
+    boolean checksSignatures(int partition) {
+        return checkingSignatures.contains(partition);
+    }
+
+    void add(Topic topic, int group) {
+        topic.partitionsIn(group).forEach(partition -> raise(partition, 0));
+        if (topic.checksSignatures()) {
+            IntStream.range(0, topic.partitionCount()).map(topic::partitionId).forEach(checkingSignatures::add);
+        }
+    }
+
+    void raise(int partition, long height) {
+        byPartition.put(partition, Math.max(byPartition.get(partition), height));
+    }
+
+    PartitionHeights copy() {
+        var copy = new PartitionHeights();
+        copy.byPartition.putAll(byPartition);
+        copy.checkingSignatures.addAll(checkingSignatures);
+        return copy;
+    }
+}

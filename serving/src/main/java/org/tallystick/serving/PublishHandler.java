@@ -1,0 +1,176 @@
+package org.tallystick.serving;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.inspect.SliceVerdict;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+/** One connection's slices on their way to the replica, and the answers to those that the replica did not take. */
+final class PublishHandler {
+    static final int MAX_PUBLISHERS = 1024;
+    /** So many take nothing from the {@link MemoryQuotas}, so that nobody can keep an ordinary app or a courier from publishing. */
+    private static final int UNCHARGED_PUBLISHERS = 4;
+
+    /** Each may cost a signature check. After so many the client pays for a new handshake, and those are paced. */
+    static final int MAX_FORGERIES = 8;
+
+    final AdmissionQueue admissionQueue;
+    private final Session session;
+    private final Shard shard;
+    private final AppId app;
+    private final Set<PublisherId> publishers = new LinkedHashSet<>();
+
+    private int forgeries;
+
+    PublishHandler(Session session, AppId app) {
+        this.session = session;
+        this.shard = session.shard;
+        this.app = app;
+        this.admissionQueue = new AdmissionQueue(session, shard.doors[app.member()]);
+    }
+
+    void publish(List<Submission> submissions, long ageMicros) {
+        shard.readClock();
+        Refusal refusal = null;
+        for (Submission submission : submissions) {
+            // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.
+            if (refusal == null) {
+                refusal = submit(submission, ageMicros);
+            }
+            if (refusal != null) {
+                refuse(submission.header(), refusal);
+                refusal = refusal == Refusal.NOT_AUTHENTIC ? Refusal.BUSY : refusal;
+            }
+        }
+        if (forgeries > MAX_FORGERIES) {
+            session.drop("the client keeps sending slices that are not authentic");
+        }
+    }
+
+    private @Nullable Refusal submit(Submission submission, long ageMicros) {
+        PublisherId publisher = submission.header().publisher();
+        if (!publisher.app().equals(app)) {
+            return Refusal.NOT_AUTHENTIC;
+        }
+        if (session.isRevoked()) {
+            return Refusal.FORBIDDEN;
+        }
+        if (shard.standing != Standing.CURRENT) {
+            return Refusal.UNAVAILABLE;
+        }
+        if (!publishers.contains(publisher)) {
+            if (!makeRoomFor(publisher)) {
+                return Refusal.BUSY;
+            }
+            publishers.add(publisher);
+            shard.acknowledgements.add(publisher, session);
+        }
+        SliceVerdict sliceVerdict = shard.inspector.inspect(
+                submission,
+                shard.partitionHeights.checksSignatures(submission.header().partition()));
+        if (sliceVerdict instanceof AuthenticSlice slice) {
+            return admissionQueue.offer(slice, ageMicros) ? null : Refusal.BUSY;
+        }
+        forgeries++;
+        return sliceVerdict == SliceVerdict.Declined.UNCHECKED ? Refusal.BUSY : Refusal.NOT_AUTHENTIC;
+    }
+
+    /**
+     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. An ID goes when it cannot be
+     * valid at the same time as the new one, or when there is no room. If it is still in use, its next slice or resend brings it back.
+     * Returns false if there is no room and all IDs are named.
+     */
+    private boolean makeRoomFor(PublisherId newId) {
+        long overByMillis = newId.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
+        publishers.stream().filter(id -> id.isExpiredAt(overByMillis)).toList().forEach(this::forget);
+        if (publishers.size() < UNCHARGED_PUBLISHERS
+                || (publishers.size() < MAX_PUBLISHERS && session.interests.tryTake(MemoryQuotas.PUBLISHER_ID_BYTES))) {
+            return true;
+        }
+        PublisherId oldest = Collections.min(
+                publishers, Comparator.comparingLong(id -> id.rowKey().expiresAtMillis()));
+        if (!oldest.isNamed()) {
+            // The new one takes over its part of the share.
+            publishers.remove(oldest);
+            shard.acknowledgements.remove(oldest, session);
+        }
+        return !oldest.isNamed();
+    }
+
+    private void forget(PublisherId publisher) {
+        if (publishers.size() > UNCHARGED_PUBLISHERS) {
+            session.interests.release(MemoryQuotas.PUBLISHER_ID_BYTES);
+        }
+        publishers.remove(publisher);
+        shard.acknowledgements.remove(publisher, session);
+    }
+
+    /**
+     * P4: the client gets the slice that holds the sequence number, and with it the original offset. The publisher's
+     * latest slice follows, to prove how far the log has come and which session owns it.
+     */
+    void onPassed(SliceHeader slice) {
+        admissionQueue.onDeclined(slice);
+        session.reads.lookUp(
+                slice.partition(),
+                (log, _) -> log.whatPassed(slice),
+                found -> {
+                    if (found.isEmpty()) {
+                        refuse(slice, Refusal.UNAVAILABLE);
+                    } else {
+                        shard.servingCounters.resendsAnswered.increment();
+                        found.forEach(session::send);
+                    }
+                },
+                queryError -> refuse(slice, queryError == QueryError.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
+    }
+
+    void onRefused(SliceHeader slice, Refusal reason) {
+        admissionQueue.onDeclined(slice);
+        refuse(slice, reason);
+        if (reason == Refusal.SEQUENCE_GAP) {
+            session.reads.lookUp(
+                    slice.partition(),
+                    (log, _) -> log.latestOf(slice.partition(), slice.publisher()),
+                    latest -> latest.ifPresent(session::send),
+                    _ -> {});
+        } else if (reason == Refusal.ID_EXPIRED) {
+            // It may have been logged in time. With its row gone, only the stored log still knows.
+            session.reads.lookUp(
+                    slice.partition(),
+                    (log, _) -> log.whatPassed(slice),
+                    found -> found.forEach(session::send),
+                    _ -> {});
+        }
+    }
+
+    void refuse(SliceHeader slice, Refusal reason) {
+        shard.servingCounters.slicesRefused.increment();
+        session.send(ToClient.Refused.of(slice, reason));
+    }
+
+    void close() {
+        admissionQueue.dropWaiting();
+        stopListeningIfDone();
+    }
+
+    /** A closed connection goes on hearing of its slices until it has no tickets, or those would keep the window shut. */
+    void stopListeningIfDone() {
+        if (!admissionQueue.hasTickets()) {
+            List.copyOf(publishers).forEach(this::forget);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package org.tallystick.serving;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Answers one connection's questions. An answer from the log covers all that was announced when it was asked for. */
+final class QueryHandler {
+    /** Each may cost dozens of signature checks, and a client has no reason to bring more. */
+    private static final int MAX_ACCUSATIONS = 8;
+
+    private final Session session;
+    private final Shard shard;
+    private boolean isAwaitingStatus;
+    private int accusations;
+
+    QueryHandler(Session session) {
+        this.session = session;
+        this.shard = session.shard;
+    }
+
+    void answer(ToNode.SequenceQuery query) {
+        long id = query.id();
+        int partition = query.partition();
+        answerFromLog(
+                id, partition, isOwn(query.publisher()), (log, _) -> switch (log.latestOf(partition, query.publisher())
+                        .orElse(null)) {
+                    case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
+                    case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
+                    case null, default -> new ToClient.Latest(id, partition, null, null);
+                });
+    }
+
+    void answer(ToNode.FinalSequenceQuery query) {
+        long id = query.id();
+        int partition = query.partition();
+        answerFromLog(
+                id,
+                partition,
+                isOwn(query.publisher()),
+                (log, _) -> new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher())));
+    }
+
+    /** An app that may only publish still needs to know how far it has come. */
+    private boolean isOwn(PublisherId publisher) {
+        return publisher.app().equals(session.app) && !session.isRevoked();
+    }
+
+    void answer(ToNode.Locate query) {
+        int partition = query.partition();
+        answerFromLog(
+                query.id(),
+                partition,
+                (log, _) -> new ToClient.Located(query.id(), partition, log.heightOfOffset(partition, query.offset())));
+    }
+
+    void answer(ToNode.LocateTime query) {
+        int partition = query.partition();
+        answerFromLog(
+                query.id(),
+                partition,
+                (log, _) ->
+                        new ToClient.Located(query.id(), partition, log.heightOfTime(partition, query.timeMillis())));
+    }
+
+    void answer(ToNode.HeadProofQuery query) {
+        int partition = query.partition();
+        answerFromLog(
+                query.id(),
+                partition,
+                (log, height) -> new ToClient.HeadProof(
+                        query.id(),
+                        partition,
+                        log.headerAtOrAbove(partition, height),
+                        shard.recovery.keptOf(partition)));
+    }
+
+    void answer(ToNode.CheckpointQuery query) {
+        answerFromLog(
+                query.id(),
+                query.partition(),
+                (log, _) -> log.latestCheckpoint(query, shard.recovery.keptOf(query.partition())));
+    }
+
+    void answer(ToNode.Fetch fetch) {
+        long id = fetch.id();
+        int partition = fetch.partition();
+        QueryError queryError = session.isRevoked() ? QueryError.FORBIDDEN : session.problemWithReading(partition);
+        if (queryError != null) {
+            fail(id, partition, queryError);
+        } else if (fetch.afterHeight() >= shard.partitionHeights.of(partition)) {
+            session.send(new ToClient.Fetched(id, partition, null));
+        } else {
+            session.reads.readRange(
+                    partition,
+                    fetch.afterHeight(),
+                    fetch.softLimitBytes(),
+                    (log, bytes) -> log.fetch(fetch, bytes),
+                    readResult -> onFetched(id, partition, readResult),
+                    failure -> fail(id, partition, failure));
+        }
+    }
+
+    private void onFetched(long id, int partition, ReadResult readResult) {
+        if (!shard.mayAnswer()) {
+            fail(id, partition, QueryError.UNAVAILABLE);
+            return;
+        }
+        switch (readResult) {
+            case ReadResult.Gone gone -> session.send(new ToClient.Trimmed(id, gone.proof()));
+            case ReadResult.Range range -> {
+                shard.servingCounters.deliveredBytes.add(range.delivery().sizeBytes());
+                session.send(range.delivery().reply());
+            }
+        }
+    }
+
+    void answer(ToNode.HeadQuery query) {
+        if (!shard.mayAnswer()) {
+            int first = query.partitions().isEmpty() ? 0 : query.partitions().getFirst();
+            session.send(new ToClient.Failed(query.id(), first, QueryError.UNAVAILABLE));
+            return;
+        }
+        session.send(new ToClient.Heads(
+                query.id(),
+                query.partitions().stream()
+                        .map(partition -> new PartitionHeight(
+                                partition, session.mayRead(partition) ? shard.partitionHeights.of(partition) : 0))
+                        .toList()));
+    }
+
+    void answer(ToNode.StatusQuery query) {
+        if (isAwaitingStatus || session.isRevoked()) {
+            session.send(
+                    new ToClient.Failed(query.id(), 0, session.isRevoked() ? QueryError.FORBIDDEN : QueryError.BUSY));
+            return;
+        }
+        isAwaitingStatus = true;
+        shard.host.withReplica(replica -> {
+            NodeStatus status = describe(replica.status(), query.withViews() ? Map.copyOf(replica.views()) : Map.of());
+            shard.thread.execute(() -> {
+                isAwaitingStatus = false;
+                session.send(new ToClient.Status(query.id(), status));
+                shard.settle();
+            });
+        });
+    }
+
+    void answer(ToNode.Accuse accusation) {
+        if (++accusations > MAX_ACCUSATIONS || session.isRevoked()) {
+            fail(accusation.id(), 0, session.isRevoked() ? QueryError.FORBIDDEN : QueryError.BUSY);
+            return;
+        }
+        try {
+            ProvenOffence proven = shard.inspector.inspect(accusation.evidence());
+            shard.host.withReplica(replica -> replica.onEvidence(proven));
+            session.send(new ToClient.Pong(accusation.id()));
+        } catch (InvalidProofException e) {
+            session.drop("its evidence is false: " + e.getMessage());
+        }
+    }
+
+    private NodeStatus describe(ReplicaStatus replica, Map<Integer, Long> views) {
+        var counters = new TreeMap<>(shard.host.counters());
+        shard.servingCounters.addTo(counters);
+        return new NodeStatus(
+                replica.standing(),
+                replica.partitions(),
+                replica.abstaining(),
+                replica.changingView(),
+                replica.voters(),
+                replica.longestWaitMillis(),
+                replica.leaderChanges(),
+                replica.certifiedBatches(),
+                replica.governanceHeight(),
+                replica.alive(),
+                replica.ledBy(),
+                counters,
+                views);
+    }
+
+    private void answerFromLog(long id, int partition, BiFunction<LogReader, Long, ToClient> read) {
+        answerFromLog(id, partition, false, read);
+    }
+
+    private void answerFromLog(
+            long id, int partition, boolean isAboutItself, BiFunction<LogReader, Long, ToClient> read) {
+        if (!isAboutItself && session.problemWithReading(partition) == QueryError.FORBIDDEN) {
+            fail(id, partition, QueryError.FORBIDDEN);
+            return;
+        }
+        session.reads.lookUp(partition, read, session::send, queryError -> fail(id, partition, queryError));
+    }
+
+    private void fail(long id, int partition, QueryError queryError) {
+        session.send(new ToClient.Failed(id, partition, queryError));
+    }
+}

@@ -1,0 +1,359 @@
+package org.tallystick.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/** The door in front of a model exchange: one shared queue of a fixed speed, and then a fixed distance. */
+class AdmissionControllerTest {
+    private static final int MILLIS = 1_000;
+    private static final int SECONDS = 1_000_000;
+    private static final int BULK_BYTES = 128 * Limits.KIB;
+    private static final int HEALTHY = 1;
+    private static final int FROZEN = 2;
+
+    private record Due(long atMicros, Submission slice) {}
+
+    private final FakeNode node = new FakeNode();
+    private final PriorityQueue<Due> underWay = new PriorityQueue<>(Comparator.comparingLong(Due::atMicros));
+    private final List<Sender> senders = new ArrayList<>();
+    private int bytesPerMicro = 20;
+    private long distanceMicros = 5 * MILLIS;
+    private long busyUntilMicros;
+    private long longestQueueMicros;
+    private int slicesLetIn;
+
+    @Test
+    void aFloodGetsAllTheCapacityAndKeepsTheSharedQueueShort() {
+        var quiet = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        var flood = new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
+        runFor(SECONDS / 5);
+        assertThat(longestQueueMicros).as("before it is known for a flood").isLessThan(70 * MILLIS);
+        longestQueueMicros = 0;
+        runFor(9 * SECONDS / 5);
+
+        assertThat(flood.acknowledged() * BULK_BYTES).isGreaterThan(36_000_000);
+        assertThat(longestQueueMicros).isLessThan(40 * MILLIS);
+        assertThat(quiet.unanswered()).isLessThan(8);
+        assertThat(flood.client.refusals()).isEmpty();
+        assertThat(flood.client.isPaused).as("it sends six times what fits").isTrue();
+    }
+
+    @Test
+    void aFloodsQueueDoesNotGrowHoweverLongItLasts() {
+        bytesPerMicro = 1;
+        new Sender(node.customs, 100, 100 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        new Sender(node.bank, BULK_BYTES, 50 * MILLIS, HEALTHY);
+        runFor(130 * SECONDS);
+        long soonMicros = longestQueueMicros;
+        runFor(300 * SECONDS);
+
+        assertThat(longestQueueMicros).isLessThan(2 * SECONDS).isLessThan(soonMicros * 2);
+    }
+
+    @Test
+    void aSenderThatWantsLessThanItsShareGetsItAllBesideAFlood() {
+        new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
+        var moderate = new Sender(node.customs, BULK_BYTES, 20 * MILLIS, HEALTHY);
+        runFor(2 * SECONDS);
+
+        assertThat(moderate.unanswered()).isLessThan(8);
+    }
+
+    @Test
+    void aBusyPublisherIsNotBlamedForTheDelayOfOrdinaryTraffic() {
+        bytesPerMicro = 100;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        distanceMicros = 100 * MILLIS;
+        var busy = new Sender(node.bank, 2_000, MILLIS / 2, HEALTHY);
+        runFor(2 * SECONDS);
+
+        assertThat(busy.client.refusals()).isEmpty();
+        assertThat(busy.unanswered()).as("what it sends in one delay").isLessThan(210);
+    }
+
+    @Test
+    void publishersWaitAtTheDoorWhileTheStoreIsBehind() {
+        var sender = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        node.storePressure = 1;
+        runFor(SECONDS);
+        assertThat(sender.unanswered()).isGreaterThan(90);
+
+        node.storePressure = 0;
+        runFor(SECONDS / 2);
+        assertThat(sender.unanswered()).isLessThan(8);
+        assertThat(sender.client.refusals()).isEmpty();
+    }
+
+    @Test
+    void whenTheExchangeSlowsDownABusySenderWaitsNoLongerThanTheOthers() {
+        var busy = new Sender(node.bank, 16_000, 2 * MILLIS, HEALTHY);
+        List<Sender> modest = IntStream.range(0, 8)
+                .mapToObj(_ -> new Sender(node.customs, 16_000, 16 * MILLIS, HEALTHY))
+                .toList();
+        runFor(6 * SECONDS);
+        bytesPerMicro = 12;
+        runFor(4 * SECONDS);
+
+        // Served in order, all would be a second behind. With equal shares the busy one would be two.
+        assertThat(busy.unanswered() * busy.gapMicros).isLessThan(3L * SECONDS / 2);
+        assertThat(modest).allMatch(sender -> sender.unanswered() * sender.gapMicros < 3L * SECONDS / 2);
+    }
+
+    @Test
+    void aSenderThatGoesBeyondItsHabitIsAFlood() {
+        var quiet = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        var backFill = new Sender(node.bank, BULK_BYTES, 25 * MILLIS, HEALTHY);
+        runFor(4 * SECONDS);
+        backFill.gapMicros = MILLIS;
+        runFor(SECONDS);
+        longestQueueMicros = 0;
+        runFor(2 * SECONDS);
+
+        assertThat(longestQueueMicros).isLessThan(70 * MILLIS);
+        assertThat(quiet.unanswered()).isLessThan(8);
+    }
+
+    @Test
+    void aLongStallLetsInOnlyATrickle() {
+        IntStream.range(0, 40).forEach(_ -> new Sender(node.bank, 60_000, 500 * MILLIS, FROZEN));
+        runFor(SECONDS);
+        int letIn = slicesLetIn;
+        runFor(5 * SECONDS);
+
+        assertThat(slicesLetIn - letIn).isBetween(1, letIn / 2);
+    }
+
+    @Test
+    void distanceAloneHoldsNothingBack() {
+        distanceMicros = 150 * MILLIS;
+        var far = new Sender(node.bank, BULK_BYTES, 12 * MILLIS, HEALTHY);
+        runFor(4 * SECONDS);
+
+        assertThat(far.unanswered()).isLessThan(16);
+    }
+
+    @Test
+    void aFrozenLeaderDoesNotHoldBackOtherPartitions() {
+        new Sender(node.bank, BULK_BYTES, 25 * MILLIS, FROZEN);
+        var healthy = new Sender(node.customs, BULK_BYTES, 10 * MILLIS, HEALTHY);
+        int mostUnanswered = 0;
+        for (int i = 0; i < 200; i++) {
+            runFor(10 * MILLIS);
+            mostUnanswered = Math.max(mostUnanswered, healthy.unanswered());
+        }
+
+        assertThat(mostUnanswered).isLessThan(5);
+    }
+
+    @Test
+    void aWindowFullOfStuckSlicesOpensAgainByItself() {
+        fillBulkWindow();
+        int stuck = node.submitted.size();
+        node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
+        assertThat(node.submitted).hasSize(stuck);
+
+        node.runFor(2 * AdmissionWindow.WRITE_OFF_MICROS);
+
+        assertThat(node.submitted).hasSize(stuck + 1);
+    }
+
+    @Test
+    void anotherMembersAppsJamOnlyTheirOwnDoor() {
+        Submission stuck = node.slice(node.guest, node.guest.keys().signing(), FROZEN, 7, List.of(new byte[100_000]));
+        for (int i = 0; i < 100; i++) {
+            node.connect(node.guest).publish(stuck);
+        }
+        assertThat(node.submitted).hasSizeLessThan(10);
+        node.submitted.clear();
+
+        node.connect(node.customs).publish(node.slice(node.customs, HEALTHY, 0, "release"));
+
+        assertThat(node.submitted).hasSize(1);
+    }
+
+    @Test
+    void aMembersVoteDoesNotWaitBehindItsAppsTrafficButGoesInAlone() {
+        Submission stuck =
+                node.slice(node.customs, node.customs.keys().signing(), FROZEN, 7, List.of(new byte[10_000]));
+        IntStream.range(0, 500).forEach(_ -> node.connect(node.customs).publish(stuck));
+        assertThat(node.submitted).hasSizeLessThan(500);
+        node.submitted.clear();
+        FakeNode.App courier = node.newApp(0, Courier.NAME);
+
+        node.connect(courier).publish(node.slice(courier, 0, 0, "vote"), node.slice(courier, 0, 1, "another"));
+
+        assertThat(node.submitted).hasSize(1);
+    }
+
+    @Test
+    void slicesThatTheReplicaDeclinesFreeTheirRoomAtOnce() {
+        fillBulkWindow();
+        List<AuthenticSlice> stuck = List.copyOf(node.submitted);
+        node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
+
+        stuck.forEach(slice -> node.serving.refused(slice.submission().header(), Refusal.DISK_FULL));
+        node.runShard();
+
+        assertThat(node.submitted).hasSize(stuck.size() + 1);
+    }
+
+    @Test
+    void aClosedConnectionsSlicesKeepTheirRoomUntilTheyAreCertified() {
+        fillBulkWindow().hangUp();
+        List<AuthenticSlice> underWay = List.copyOf(node.submitted);
+        node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
+        assertThat(node.submitted).hasSize(underWay.size());
+
+        underWay.forEach(slice -> node.certify(slice.submission()));
+        node.runShard();
+
+        assertThat(node.submitted).hasSize(underWay.size() + 1);
+        assertThat(node.serving.shard(0).acknowledgements.sessionsOf(node.bank.publisher()))
+                .isEmpty();
+    }
+
+    @Test
+    void oneCertificateFreesTheRoomOfEveryCopyOfASlice() {
+        FakeClient impatient = node.connect(node.customs);
+        Submission slice = node.slice(node.customs, HEALTHY, 0, "release");
+        impatient.publish(slice);
+        impatient.publish(slice);
+        assertThat(node.submitted).hasSize(2);
+
+        node.certify(slice);
+        node.runShard();
+
+        assertThat(node.serving.shard(0).doors[0].isIdle()).isTrue();
+    }
+
+    @Test
+    void whatWaitsIsBoundedAndIsForgottenWithItsConnection() {
+        fillBulkWindow();
+        Submission slice = node.slice(node.bank, node.bank.keys().signing(), 1, 0, List.of(new byte[Limits.MIB]));
+        List<FakeClient> crowd =
+                IntStream.range(0, 140).mapToObj(_ -> node.connect(node.bank)).toList();
+        crowd.forEach(client -> client.publish(slice));
+        assertThat(crowd.getFirst().isPaused).isFalse();
+        assertThat(crowd.get(70).isPaused).isTrue();
+        assertThat(crowd.getLast().refusals()).containsExactly(Refusal.BUSY);
+
+        crowd.forEach(FakeClient::hangUp);
+
+        assertThat(node.serving.shard(0).doors[0].waitingBytes).isZero();
+    }
+
+    @Test
+    void aSliceSentAgainWhileItWaitsGoesInOnce() {
+        fillBulkWindow();
+        node.submitted.clear();
+        FakeClient impatient = node.connect(node.customs);
+        Submission slice = bulk(node.customs, HEALTHY, 0);
+        impatient.publish(slice);
+        impatient.publish(slice);
+
+        node.runFor(4 * AdmissionWindow.WRITE_OFF_MICROS);
+
+        assertThat(node.submitted).hasSize(1);
+    }
+
+    @Test
+    void whatWaitsIsRefusedOnceTheNodeIsCutOff() {
+        fillBulkWindow();
+        FakeClient late = node.connect(node.customs);
+        late.publish(bulk(node.customs, HEALTHY, 0));
+
+        node.serving.standingChanged(Standing.CUT_OFF);
+        node.runShard();
+
+        assertThat(late.refusals()).containsExactly(Refusal.UNAVAILABLE);
+    }
+
+    private FakeClient fillBulkWindow() {
+        node.certifyRange(HEALTHY, 1, Limits.MIB);
+        node.runShard();
+        FakeClient client = node.connect(node.bank);
+        for (int i = 0; i < AdmissionSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
+            client.publish(bulk(node.bank, FROZEN, i));
+        }
+        return client;
+    }
+
+    private Submission bulk(FakeNode.App app, int partition, long sequence) {
+        return node.slice(app, app.keys().signing(), partition, sequence, List.of(new byte[BULK_BYTES]));
+    }
+
+    private void runFor(long micros) {
+        for (long end = node.nowMicros + micros; node.nowMicros < end; ) {
+            senders.forEach(Sender::sendWhatIsDue);
+            node.submitted.forEach(slice -> order(slice.submission()));
+            node.submitted.clear();
+            while (!underWay.isEmpty() && underWay.peek().atMicros <= node.nowMicros) {
+                node.certify(underWay.remove().slice);
+            }
+            node.run();
+        }
+    }
+
+    private void order(Submission slice) {
+        slicesLetIn++;
+        if (slice.header().partition() != FROZEN) {
+            busyUntilMicros = Math.max(busyUntilMicros, node.nowMicros) + slice.sizeBytes() / bytesPerMicro;
+            longestQueueMicros = Math.max(longestQueueMicros, busyUntilMicros - node.nowMicros);
+            underWay.add(new Due(busyUntilMicros + distanceMicros, slice));
+        }
+    }
+
+    /** Sends at a steady rate, for as long as its socket is read. */
+    private final class Sender {
+        final FakeClient client;
+        private final IntFunction<Submission> slices;
+        private long gapMicros;
+        private long dueMicros = node.nowMicros;
+        private int offered;
+
+        Sender(FakeNode.App app, int bytes, long gapMicros, int partition) {
+            client = node.connect(app);
+            var records = Records.of(List.of(new byte[bytes]));
+            UnaryOperator<Submission> tagger = node.tagger(app);
+            slices = sequence -> tagger.apply(node.slice(app, app.keys().signing(), partition, sequence, records));
+            this.gapMicros = gapMicros;
+            senders.add(this);
+        }
+
+        void sendWhatIsDue() {
+            for (; dueMicros <= node.nowMicros; dueMicros += gapMicros) {
+                offered++;
+                if (!client.isPaused) {
+                    client.publish(slices.apply(offered));
+                }
+            }
+        }
+
+        int acknowledged() {
+            return client.offsetsLogged().size();
+        }
+
+        int unanswered() {
+            return offered - acknowledged();
+        }
+    }
+}

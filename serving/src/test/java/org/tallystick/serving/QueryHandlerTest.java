@@ -1,0 +1,151 @@
+package org.tallystick.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+class QueryHandlerTest {
+    private final FakeNode node = new FakeNode();
+    private final FakeClient client = node.connect(node.customs);
+
+    @Test
+    void answersCoverWhatWasAnnouncedButNotYetStored() {
+        node.certify(node.slice(node.customs, 1, 0, "a", "b"));
+        node.sync();
+        node.certify(node.slice(node.customs, 1, 2, "c"));
+        node.run();
+        client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), 1));
+        client.ask(new ToNode.Locate(2, 1, 2));
+        client.ask(new ToNode.HeadProofQuery(3, 1));
+        client.ask(new ToNode.HeadQuery(4, List.of(1, 2, 77)));
+        node.run();
+        node.syncAndRun();
+
+        assertThat(client.received(ToClient.Latest.class))
+                .extracting(latest ->
+                        Objects.requireNonNull(latest.proof()).header().nextSequence())
+                .containsExactly(3L);
+        assertThat(client.received(ToClient.Located.class)).containsExactly(new ToClient.Located(2, 1, 2));
+        assertThat(client.received(ToClient.HeadProof.class))
+                .extracting(
+                        head -> Objects.requireNonNull(head.proof()).header().height())
+                .containsExactly(2L);
+        assertThat(client.received(ToClient.Heads.class).getFirst().heights())
+                .extracting(PartitionHeight::height)
+                .containsExactly(2L, 0L, 0L);
+    }
+
+    @Test
+    void whatTheLogLacksIsAnsweredAsNone() {
+        node.certifyEach(1, 1);
+        node.syncAndRun();
+        client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), 1));
+        client.ask(new ToNode.Locate(2, 1, 1));
+        client.ask(new ToNode.HeadProofQuery(3, 2));
+        client.ask(new ToNode.Locate(4, 9, 0));
+        node.run();
+
+        assertThat(client.received())
+                .contains(
+                        new ToClient.Latest(1, 1, null),
+                        new ToClient.Located(2, 1, 0),
+                        new ToClient.HeadProof(3, 2, null),
+                        new ToClient.Failed(4, 9, QueryError.UNKNOWN_PARTITION));
+    }
+
+    @Test
+    void headsAndCheckpointsComeWithWhatTheLastRecoveryKept() {
+        var hash = new Digest(1, 2, 3, 4);
+        node.serving.recoveryLearned(new RecoveryBases(3, List.of(new RecoveryBases.Base(1, 0, 7, hash))));
+        client.ask(new ToNode.HeadProofQuery(1, 1));
+        client.ask(new ToNode.CheckpointQuery(2, 1, 0));
+        node.run();
+
+        var kept = new KeptHead(3, 7, hash);
+        assertThat(client.received())
+                .contains(
+                        new ToClient.HeadProof(1, 1, null, kept),
+                        new ToClient.LatestCheckpoint(2, 1, null, null, kept));
+    }
+
+    @Test
+    void aRestartedNodeSaysNothingAboutTheLogUntilItHasCaughtUp() {
+        node.certifyEach(1, 2);
+        node.syncAndRun();
+        node.restart();
+        FakeClient early = node.connect(node.customs).withCredit();
+        early.subscribe(1, 0);
+        early.ask(new ToNode.HeadQuery(1, List.of(1)));
+        early.ask(new ToNode.SequenceQuery(2, node.bank.publisher(), 1));
+        early.publish(node.slice(node.customs, 1, 0, "release"));
+        early.ask(new ToNode.Ping(3));
+        node.run();
+
+        assertThat(early.received())
+                .containsExactly(
+                        new ToClient.StandingIs(Standing.CATCHING_UP),
+                        new ToClient.Subscribed(0),
+                        new ToClient.Failed(0, 1, QueryError.UNAVAILABLE),
+                        new ToClient.Failed(1, 1, QueryError.UNAVAILABLE),
+                        new ToClient.Failed(2, 1, QueryError.UNAVAILABLE),
+                        new ToClient.Refused(node.customs.publisher(), 1, 0, Refusal.UNAVAILABLE),
+                        new ToClient.Pong(3));
+
+        node.serving.standingChanged(Standing.CURRENT);
+        node.run();
+        early.subscribe(1, 0);
+        node.run();
+        assertThat(early.heightsDelivered(1)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aNodeThatIsCutOffSaysSoRefusesPublishesAndStillServes() {
+        node.certifyEach(1, 1);
+        node.serving.standingChanged(Standing.CUT_OFF);
+        node.syncAndRun();
+        client.publish(node.slice(node.customs, 1, 0, "release"));
+        client.withCredit().subscribe(1, 0);
+        node.run();
+
+        assertThat(client.received().get(1)).isEqualTo(new ToClient.StandingIs(Standing.CUT_OFF));
+        assertThat(client.refusals()).containsExactly(Refusal.UNAVAILABLE);
+        assertThat(client.heightsDelivered(1)).containsExactly(1L);
+    }
+
+    @Test
+    void anAnswerFoundWhileCutOffNeverGoesOutUnderABetterStanding() {
+        for (boolean hasCaughtUp : List.of(false, true)) {
+            int partition = hasCaughtUp ? 1 : 2;
+            node.certify(node.slice(node.customs, partition, 0, "a"));
+            node.serving.standingChanged(Standing.CUT_OFF);
+            node.syncAndRun();
+            client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), partition));
+
+            node.serving.standingChanged(Standing.CATCHING_UP);
+            if (hasCaughtUp) {
+                node.certify(node.slice(node.customs, partition, 1, "b"));
+                node.serving.standingChanged(Standing.CURRENT);
+            }
+            node.run();
+            node.syncAndRun();
+        }
+
+        assertThat(client.received(ToClient.Failed.class))
+                .containsExactly(new ToClient.Failed(1, 2, QueryError.UNAVAILABLE));
+        assertThat(client.received(ToClient.Latest.class))
+                .extracting(latest ->
+                        Objects.requireNonNull(latest.proof()).header().nextSequence())
+                .containsExactly(2L);
+    }
+}

@@ -1,0 +1,90 @@
+package org.tallystick.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+
+class WriteCoalescerTest {
+    private final FakeNode node = new FakeNode();
+
+    @Test
+    void aLoneMessageReachesManySubscribersWithoutWaiting() {
+        List<FakeClient> crowd = subscribers(WriteCoalescer.BURST_WRITES);
+        certifyOne();
+
+        assertThat(crowd).allMatch(client -> client.heightsDelivered(1).equals(List.of(1L)));
+    }
+
+    @Test
+    void underLoadDeliveriesShareAWriteAndNoneWaitsPastTheLimit() {
+        List<FakeClient> crowd = subscribers(WriteCoalescer.BURST_WRITES);
+        certifyOne();
+        FakeClient last = crowd.getLast();
+        int writes = last.writes;
+        certifyOne();
+        certifyOne();
+        assertThat(last.heightsDelivered(1)).containsExactly(1L);
+
+        node.runFor(WriteCoalescer.MIN_HOLD_MICROS);
+
+        assertThat(crowd).allMatch(client -> client.heightsDelivered(1).equals(List.of(1L, 2L, 3L)));
+        assertThat(last.writes).isEqualTo(writes + 1);
+    }
+
+    @Test
+    void whileSlicesQueueDeliveriesGatherForLongerButNotWithoutEnd() {
+        FakeClient last = subscribers(WriteCoalescer.BURST_WRITES).getLast();
+        acknowledgeAfter(5_000, 60);
+        acknowledgeAfter(400_000, 3);
+        certifyOne();
+        certifyOne();
+
+        node.runFor(2 * WriteCoalescer.MIN_HOLD_MICROS);
+        assertThat(last.heightsDelivered(1)).containsExactly(1L);
+        node.runFor(WriteCoalescer.MAX_HOLD_MICROS);
+        assertThat(last.heightsDelivered(1)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aHeldDeliveryIsNotOvertakenByAChangeOfStanding() {
+        FakeClient last = subscribers(WriteCoalescer.BURST_WRITES).getLast();
+        certifyOne();
+        certifyOne();
+        assertThat(last.heightsDelivered(1)).containsExactly(1L);
+
+        node.serving.standingChanged(Standing.CATCHING_UP);
+        node.runShard();
+
+        assertThat(last.heightsDelivered(1)).containsExactly(1L, 2L);
+        assertThat(last.received().getLast()).isEqualTo(new ToClient.StandingIs(Standing.CATCHING_UP));
+    }
+
+    private List<FakeClient> subscribers(int count) {
+        List<FakeClient> clients = IntStream.range(0, count)
+                .mapToObj(_ -> node.connect(node.bank).withCredit())
+                .toList();
+        clients.forEach(client -> client.subscribe(1, 0));
+        return clients;
+    }
+
+    private void acknowledgeAfter(long micros, int times) {
+        FakeClient publisher = node.connect(node.customs);
+        Submission slice = node.slice(node.customs, 2, 0, "release");
+        for (int i = 0; i < times; i++) {
+            publisher.publish(slice);
+            node.runFor(micros);
+            node.certify(slice);
+            node.runShard();
+        }
+    }
+
+    private void certifyOne() {
+        node.certifyEach(1, 1);
+        node.runShard();
+    }
+}

@@ -1,0 +1,29 @@
+package org.tallystick.simulator.world;
+
+/** What goes wrong by accident. */
+public enum Accident {
+    MESSAGE_LOST,
+    MESSAGE_DUPLICATED,
+    MESSAGE_DELAYED,
+    MESSAGE_REORDERED,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    ONE_KIND_OF_MESSAGE_LOST,
+    LONG_ONE_SIDED_LOSS,
+    CONNECTION_BROKEN,
+    PAUSE,
+    SLOW_DISK,
+    FULL_DISK,
+    CLOCK_SKEW,
+    CLOCK_JUMP,
+    GRACEFUL_STOP,
+    PROCESS_KILLED,
+    POWER_LOSS,
+    POWER_LOSS_EVERYWHERE,
+    TORN_WRITE,
+    FAILED_SYNC,
+    BIT_ROT,
+    WIPED_DISK,
+    ROLLED_BACK_DISK,
+    APP_RESTART
+}

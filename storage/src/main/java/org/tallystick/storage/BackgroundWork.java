@@ -1,0 +1,188 @@
+package org.tallystick.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.journal.JournalWriter;
+import org.tallystick.storage.state.StoreState;
+
+/**
+ * Decides when the store's background work is due, and says how far behind it is. The appending thread only hands that work
+ * over, however late it is, because votes wait for that thread. What bounds the backlog is that the host heeds {@link
+ * #pressure} and {@link #isFull}. Thread-safe.
+ */
+final class BackgroundWork {
+    /** How many tasks there can be at once. With fewer threads than this, one could starve another. */
+    static final int MAX_TASKS = 6;
+
+    /** Up to here {@link #afterSync} may apply the frames. Beyond it that would hold up the next sync. */
+    private static final int APPLYING_DUE_BYTES = Limits.MIB;
+
+    /** Frames that wait to be applied keep their batches on the heap. */
+    private static final int MAX_UNAPPLIED_BYTES = 80 * Limits.MIB;
+
+    /** They join a checkpoint only when it is slow, as it disturbs the journal's syncs less at a gentler pace. */
+    private static final int FLUSH_HELPERS = 2;
+
+    /** Expired files are kept for reuse only if the next checkpoint is to be expected this soon. */
+    private static final int SPARES_WAIT_SECONDS = 8;
+
+    private static final int JOURNAL_PER_COST = 20;
+    private static final int THRIFTY_SECONDS = 10;
+
+    // Shares of the largest backlog. Background writes stop giving way, then pressure begins, and then it is complete.
+    private static final double HURRY_FROM = 0.6;
+    private static final double PRESSURE_FROM = 0.7;
+    private static final double PRESSURE_TO = 0.85;
+
+    private final Disk disk;
+    private final StoreOptions options;
+    private final JournalWriter writer;
+    private final StoreState storeState;
+    private final Archive archive;
+    private final SpareFiles spareFiles;
+    private final BackgroundTask.Work lastFlush;
+    private final BackgroundTask applying;
+    private final BackgroundTask segments;
+    private final BackgroundTask flushing;
+    private final List<BackgroundTask> helpers;
+    private final BackgroundTask reclaiming;
+    private final AtomicLong journalBytes;
+    private final AtomicLong journalBytesAtLastCall;
+
+    private volatile boolean hasRoom = true;
+    private volatile boolean isStopped;
+
+    BackgroundWork(
+            Disk disk,
+            Seat seat,
+            CrashRecovery.Outcome outcome,
+            StoreOptions options,
+            Executor executor,
+            WriteFailure writeFailure) {
+        this.disk = disk;
+        this.options = options;
+        writer = outcome.writer();
+        storeState = outcome.memory();
+        archive = outcome.archive();
+        spareFiles = outcome.spares();
+        // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
+        long headStartBytes = (long) options.flushBytes() * seat.member() / seat.size();
+        journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
+        journalBytesAtLastCall = new AtomicLong(journalBytes.get());
+        lastFlush = () -> outcome.memory().lastFlush(outcome.archive(), outcome.stateFiles());
+        BackgroundTask.Work checkpoint = () -> outcome.memory().flush(outcome.archive(), outcome.stateFiles());
+        applying = new BackgroundTask("applying", storeState::applyQueued, journalBytes::get, executor, writeFailure);
+        applying.onDone(journalBytes.get());
+        segments = new BackgroundTask("segments", this::prepareSegment, () -> 0, executor, writeFailure);
+        flushing = new BackgroundTask("checkpointing", checkpoint, journalBytes::get, executor, writeFailure);
+        helpers = Stream.generate(
+                        () -> new BackgroundTask("helping", archive::help, journalBytes::get, executor, writeFailure))
+                .limit(FLUSH_HELPERS)
+                .toList();
+        reclaiming = new BackgroundTask("reclaiming", this::reclaim, storeState::trimmedBytes, executor, writeFailure);
+    }
+
+    /** On the appending thread. */
+    void onAppended(int frameBytes) {
+        journalBytes.addAndGet(frameBytes);
+        if (writer.needsSegment()) {
+            segments.schedule();
+        }
+        scheduleWhatIsDue();
+    }
+
+    /** On the appending thread, once its votes have left. It applies the last frame only if that is quick. */
+    void afterSync() {
+        long covered = journalBytes.get();
+        if (applying.behind() < APPLYING_DUE_BYTES && storeState.applyQueuedIfQuick()) {
+            applying.onDone(covered);
+        } else {
+            applying.schedule();
+        }
+    }
+
+    void onTime(long millis, boolean isRoomLeft) {
+        hasRoom = isRoomLeft;
+        long bytes = journalBytes.get();
+        long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
+        spareFiles.want(isRoomLeft && perSecond >= options.flushBytes() / SPARES_WAIT_SECONDS);
+        archive.onTime(millis, perSecond, isRoomLeft);
+        // A full store may get no more appends.
+        scheduleWhatIsDue();
+        reclaiming.schedule();
+    }
+
+    void scheduleWhatIsDue() {
+        applying.scheduleIfBehindBy(APPLYING_DUE_BYTES);
+        boolean isTight = archive.isDiskTight();
+        long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.flushBytes();
+        flushing.scheduleIfBehindBy(dueBytes);
+        boolean isUrgent = unsavedShare() >= HURRY_FROM;
+        disk.hurry(isUrgent);
+        if (isUrgent || (!isTight && flushing.behind() >= dueBytes + options.flushBytes() / 4)) {
+            helpers.forEach(helper -> helper.scheduleIfBehindBy(options.flushBytes() / 16));
+        }
+        reclaiming.scheduleIfBehindBy(options.flushBytes() / 8);
+    }
+
+    /**
+     * A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer. The price is a
+     * longer replay at a restart, which is why they are not put off for more than some seconds.
+     */
+    private long thriftyDueBytes() {
+        long wanted = Math.min(
+                JOURNAL_PER_COST * storeState.flushCostBytes(), THRIFTY_SECONDS * archive.journalBytesPerSecond());
+        return Math.clamp(wanted, options.flushBytes(), options.flushBytes() * 5L / 2);
+    }
+
+    double pressure() {
+        return Math.clamp((backlogShare() - PRESSURE_FROM) / (PRESSURE_TO - PRESSURE_FROM), 0, 1);
+    }
+
+    boolean isFull() {
+        return backlogShare() >= 1;
+    }
+
+    long unsavedBytes() {
+        return flushing.behind();
+    }
+
+    private double backlogShare() {
+        return Math.max(unsavedShare(), (double) applying.behind() / MAX_UNAPPLIED_BYTES);
+    }
+
+    private double unsavedShare() {
+        return (double) flushing.behind() / options.maxUnsavedBytes(hasRoom);
+    }
+
+    /** From now on only {@link #lastFlush} and a checkpoint that was due already change the folder. */
+    void stop() {
+        isStopped = true;
+    }
+
+    void lastFlush() throws IOException {
+        disk.hurry(true);
+        lastFlush.run();
+    }
+
+    private void prepareSegment() throws IOException {
+        if (!isStopped) {
+            writer.prepareSegment(storeState.lastSavedFrame());
+        }
+    }
+
+    private void reclaim() throws IOException {
+        if (!isStopped) {
+            storeState.applyQueued();
+            archive.reclaim(storeState);
+        }
+    }
+}

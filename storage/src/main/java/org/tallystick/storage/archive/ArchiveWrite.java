@@ -1,0 +1,132 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.Checksums;
+
+/** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
+final class ArchiveWrite {
+    private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
+
+    /** @param fileBytes about the most that a file takes */
+    ArchiveWrite(
+            Disk disk,
+            SpareFiles spareFiles,
+            Disk.Reader journal,
+            AppNumbers apps,
+            long firstNumber,
+            List<IncomingBlock> arrivals,
+            int fileBytes) {
+        var byClass = new TreeMap<Integer, List<IncomingBlock>>();
+        arrivals.forEach(
+                incomingBlock -> byClass.computeIfAbsent(incomingBlock.retentionClass(), _ -> new ArrayList<>())
+                        .add(incomingBlock));
+        for (List<IncomingBlock> together : byClass.values()) {
+            // Files of equal size, so that each fits the spare that another leaves.
+            long total = together.stream().mapToLong(IncomingBlock::batchBytes).sum();
+            long share = Math.ceilDiv(total, Math.max(1, Math.ceilDiv(total, fileBytes)));
+            boolean fitsSpare = share >= fileBytes / 2;
+            for (int from = 0, to = 0; from < together.size(); from = to) {
+                for (long bytes = 0; to < together.size() && bytes < share; to++) {
+                    bytes += together.get(to).batchBytes();
+                }
+                List<IncomingBlock> contents = together.subList(from, to);
+                long number = firstNumber + files.size();
+                files.add(new FutureTask<>(() -> write(
+                        new HistoryFile.Writer(
+                                disk, fitsSpare ? spareFiles.take(SpareFiles.Kind.HISTORY) : null, number),
+                        contents,
+                        new JournalCopier(journal, apps))));
+            }
+        }
+    }
+
+    int fileCount() {
+        return files.size();
+    }
+
+    /** Writes the files that no other thread has begun. */
+    void work() throws IOException {
+        for (FutureTask<HistoryFile> file : files) {
+            file.run();
+            if (file.isDone()) {
+                resultOf(file);
+            }
+        }
+    }
+
+    /** Works, waits for those who joined in, and returns the files in the order of their numbers. */
+    List<HistoryFile> finish() throws IOException {
+        work();
+        var written = new ArrayList<HistoryFile>();
+        for (FutureTask<HistoryFile> file : files) {
+            written.add(resultOf(file));
+        }
+        return written;
+    }
+
+    private static HistoryFile write(HistoryFile.Writer file, List<IncomingBlock> contents, JournalCopier journal)
+            throws IOException {
+        var bytes = new ByteWriter();
+        var fileLifetime = FileLifetime.NONE;
+        for (IncomingBlock incomingBlock : contents) {
+            encode(incomingBlock, journal, bytes.clear());
+            file.add(incomingBlock.start(), incomingBlock.batchCount(), incomingBlock.batchBytes(), bytes);
+            fileLifetime =
+                    fileLifetime.orLater(FileLifetime.of(incomingBlock.lastTimeMillis(), incomingBlock.retention()));
+        }
+        return file.finish(fileLifetime, 0);
+    }
+
+    /** Writes a file whose blocks point into segments that were kept for it. */
+    static HistoryFile writePlaces(
+            HistoryFile.Writer file, List<IncomingBlock> contents, JournalSpan span, long keptBytes)
+            throws IOException {
+        var bytes = new ByteWriter();
+        var fileLifetime = FileLifetime.NONE;
+        for (IncomingBlock incomingBlock : contents) {
+            ((IncomingBlock.JournalSource) incomingBlock.source()).writePlacesTo(bytes.clear(), span.firstSegment());
+            Checksums.append(bytes, 0);
+            file.addScattered(incomingBlock.start(), incomingBlock.batchCount(), incomingBlock.batchBytes(), bytes);
+            fileLifetime =
+                    fileLifetime.orLater(FileLifetime.of(incomingBlock.lastTimeMillis(), incomingBlock.retention()));
+        }
+        return file.finish(fileLifetime, keptBytes);
+    }
+
+    private static void encode(IncomingBlock incomingBlock, JournalCopier journal, ByteWriter out) throws IOException {
+        try {
+            incomingBlock.source().writeTo(out, journal);
+            Checksums.append(out, 0);
+        } catch (MalformedException damaged) {
+            // An empty block reads as damaged, so readers and the scrub report it until it is repaired.
+            out.clear();
+        }
+    }
+
+    private static HistoryFile resultOf(Future<HistoryFile> file) throws IOException {
+        try {
+            return file.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while a history file was being written", e);
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case Error cause -> throw cause;
+                case null, default -> throw new IOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package org.tallystick.storage.archive;
+
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Retention;
+
+/**
+ * When a file's data should expire, by the batches' own times. It only guides the search for space to free: what may go
+ * is decided by certified trim points alone.
+ *
+ * @param dyingFromMillis from then on the end is so near that moving what is left would be wasted work
+ * @param endMillis when its newest batch is as old as the retention
+ * @param goneMillis by then the trim points should have passed it too
+ */
+record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) implements Encodable {
+    static final FileLifetime NONE = new FileLifetime(0, 0, 0);
+
+    static FileLifetime of(long newestMillis, Retention retention) {
+        long end = Math.min(newestMillis, Retention.UNLIMITED) + retention.millis();
+        long margin =
+                retention.millis() / 32 + 2 * retention.clockSlackMillis() + 2 * retention.checkpointIntervalMillis();
+        return new FileLifetime(end - retention.millis() / 4, end, end + margin);
+    }
+
+    /** Its blocks are being trimmed one after another, so the last few are not worth moving. */
+    boolean isExpiringAt(long millis) {
+        return endMillis <= millis && millis < goneMillis;
+    }
+
+    FileLifetime orLater(FileLifetime other) {
+        return other.endMillis > endMillis ? other : this;
+    }
+
+    static FileLifetime read(ByteReader in) {
+        return new FileLifetime(in.u64(), in.u64(), in.u64());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.i64(dyingFromMillis).i64(endMillis).i64(goneMillis);
+    }
+}

@@ -1,0 +1,74 @@
+package org.tallystick.storage.archive;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** Batches and a certificate for the last, as bytes that have passed their checksums. The buffers are never consumed. */
+public record RawRange(List<ByteBuffer> batches, ByteBuffer certificate) {
+    public static RawRange of(CertifiedRange range) {
+        return new RawRange(
+                range.batches().stream()
+                        .map(batch -> ByteBuffer.wrap(batch.encode()))
+                        .toList(),
+                ByteBuffer.wrap(range.certificate().encode()));
+    }
+
+    public int batchBytes() {
+        int bytes = 0;
+        for (ByteBuffer batch : batches) {
+            bytes += batch.remaining();
+        }
+        return bytes;
+    }
+
+    /** Writes the batches and then the certificate, as in a {@link CertifiedRange}. */
+    public void writeTo(ByteWriter out) {
+        batches.forEach(batch -> copy(batch, out));
+        copy(certificate, out);
+    }
+
+    /** The same, after each batch's length. */
+    public void writeWithLengths(ByteWriter out) {
+        batches.forEach(batch -> out.u32(batch.remaining()));
+        writeTo(out);
+    }
+
+    /** Hashes every batch, and checks the links up to the certificate. */
+    public CertifiedRange decode() {
+        var range = new CertifiedRange(
+                batches.stream()
+                        .map(batch -> ByteReader.decode(batch, Batch::read))
+                        .toList(),
+                ByteReader.decode(certificate, QuorumProof::read));
+        for (int i = 1; i < batches.size(); i++) {
+            MalformedException.require(
+                    range.batches()
+                            .get(i - 1)
+                            .head()
+                            .isFollowedBy(range.batches().get(i).header()),
+                    "the hash chain is broken");
+        }
+        MalformedException.require(
+                range.last().hash().equals(range.certificate().leaf().batchHash()),
+                "the certificate is for another batch");
+        return range;
+    }
+
+    /** A checksum says that bytes are whole, but not that they are the ones that were asked for. */
+    public static void requireBatch(ByteBuffer batch, int partition, long height) {
+        BatchHeader header = BatchHeader.read(new ByteReader(batch));
+        MalformedException.require(
+                header.partition() == partition && header.height() == height, "another batch lies in its place");
+    }
+
+    private static void copy(ByteBuffer bytes, ByteWriter out) {
+        out.raw(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+    }
+}

@@ -1,0 +1,204 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+
+/**
+ * Deletes history files whose blocks are all trimmed. Where a few blocks would keep a large file alive, as those of a
+ * quiet partition with a limit by size do, it moves them to a new file first, less their trimmed batches.
+ */
+final class SpaceReclaimer {
+    /**
+     * How many blocks of files that stay one run looks at, among those due first and again among all the rest. It counts
+     * blocks, so that a crowd of small files does not keep it from the large ones.
+     */
+    private static final int LOOKS = 8192;
+
+    private static final int LOOKS_FOR_A_FILE = 64;
+
+    private final Disk disk;
+    private final ArchiveIndex index;
+    private final Archive archive;
+    private final BlockTrimmer blockTrimmer;
+    private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
+    private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
+    private ArchiveIndex.FileKey nextToSort = ArchiveIndex.FileKey.FIRST;
+    private long newsAtLastRun = -1;
+    private boolean isTrimming;
+    private boolean hasPutOff;
+    private long newsAtLapStart;
+    private long newsSeenEverywhere = -1;
+
+    SpaceReclaimer(Disk disk, ArchiveIndex index, Archive archive) {
+        this.disk = disk;
+        this.index = index;
+        this.archive = archive;
+        this.blockTrimmer = new BlockTrimmer(archive, index);
+    }
+
+    /** @param files how many have been written so far */
+    void run(TrimState trimmed, long files) throws IOException {
+        // Once it has been round all files with nothing new, an idle node does no more looking.
+        long news = trimmed.trimmedBytes() + files;
+        if (news == newsSeenEverywhere) {
+            return;
+        }
+        // On a node that falls idle the store's clock stops, so waiting for a file to expire must not last for ever.
+        isTrimming = news != newsAtLastRun;
+        newsAtLastRun = news;
+        hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
+        // Age takes the files that are due first. Size, and a jump to a peer's trim point, may take any.
+        ArchiveIndex.FileKey afterDue = sweep(ArchiveIndex.FileKey.FIRST, trimmed);
+        if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
+            roving = afterDue;
+            newsAtLapStart = news;
+        }
+        roving = roving.equals(ArchiveIndex.FileKey.FIRST) ? roving : sweep(roving, trimmed);
+        if (roving.equals(ArchiveIndex.FileKey.FIRST) && !hasPutOff) {
+            newsSeenEverywhere = newsAtLapStart;
+        }
+    }
+
+    /** Returns where to go on: the first file again, once it has seen the last. */
+    private ArchiveIndex.FileKey sweep(ArchiveIndex.FileKey from, TrimState trimmed) throws IOException {
+        ArchiveIndex.FileKey next = from;
+        for (int looks = 0; looks < LOOKS; ) {
+            Optional<ArchiveIndex.FileKey> file = index.fileFrom(next);
+            if (file.isEmpty()) {
+                return ArchiveIndex.FileKey.FIRST;
+            }
+            FileSummary fileSummary = index.inventory(file.get())
+                    .or(() -> directoryOf(file.get().file()).map(FileSummary::of))
+                    .orElse(null);
+            if (fileSummary == null || !free(file.get(), fileSummary, trimmed)) {
+                looks += LOOKS_FOR_A_FILE
+                        + (fileSummary == null ? 0 : fileSummary.items().size());
+            }
+            next = file.get().next();
+        }
+        return next;
+    }
+
+    private boolean free(ArchiveIndex.FileKey key, FileSummary file, TrimState trimmed) throws IOException {
+        List<FileSummary.Item> needed = neededOf(file, trimmed);
+        if (!needed.isEmpty()) {
+            long now = trimmed.newestMillis();
+            boolean isWhole = needed.size() == file.items().size();
+            if ((isTrimming && file.lifetime().isExpiringAt(now))
+                    || (isWhole && file.keptBytes() > 0 && !file.isMostlyWaste() && archive.isDiskTight())) {
+                hasPutOff = true;
+                return false;
+            }
+            int worthMovingAt = now < file.lifetime().dyingFromMillis() ? 2 : 16;
+            Map<FileSummary.Item, BlockSuffix> suffixes = blockTrimmer
+                    .cutToFit(key.file(), needed, file.bytes() / worthMovingAt, trimmed)
+                    .orElse(null);
+            if (suffixes == null
+                    || (suffixes.isEmpty() && file.keptBytes() == 0 && isWhole)
+                    || !move(key.file(), needed, suffixes, file.lifetime())) {
+                return false;
+            }
+        }
+        delete(key, file);
+        return true;
+    }
+
+    /** Makes up for one checkpoint that had no time to sort, unless its data is about to expire. */
+    void sortNext(TrimState trimmed, DiskBudget budget) throws IOException {
+        ArchiveIndex.FileKey key =
+                budget.isTight() ? null : index.unsortedFrom(nextToSort).orElse(null);
+        FileSummary file = key == null ? null : index.inventory(key).orElse(null);
+        if (key != null
+                && file != null
+                && trimmed.newestMillis() < file.lifetime().dyingFromMillis()) {
+            // It is read once and written once.
+            if (!budget.spend(2 * file.bytes())) {
+                return;
+            }
+            KeptSegments.warm(disk, key.file());
+            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime())) {
+                delete(key, file);
+            }
+        }
+        nextToSort = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
+    }
+
+    private static List<FileSummary.Item> neededOf(FileSummary file, TrimState trimmed) {
+        return file.items().stream()
+                .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
+                .toList();
+    }
+
+    /**
+     * Checks the next file's directory, and copies its blocks to a new file if that is damaged. Only a rebuild of the index
+     * needs a directory, and by then it would be too late. Returns false once it has been round all files.
+     */
+    boolean checkNextDirectory(Consumer<String> notes) throws IOException {
+        ArchiveIndex.FileKey key = index.fileFrom(nextToCheck).orElse(null);
+        nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
+        if (key != null && directoryOf(key.file()).isEmpty()) {
+            FileSummary file = index.inventory(key).orElse(null);
+            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime())) {
+                delete(key, file);
+                notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
+                        + " damaged, and has written the file anew. Nothing is lost. Check the disk.");
+            }
+        }
+        return key != null;
+    }
+
+    private void delete(ArchiveIndex.FileKey key, FileSummary file) throws IOException {
+        // The file goes first: an entry left behind is tidied up next time, but a file would stay for ever.
+        archive.retire(key.file());
+        index.remove(key, file.items());
+    }
+
+    /** @param suffixes what to write instead of some of the blocks; the others are copied as they are */
+    private boolean move(
+            long from,
+            List<FileSummary.Item> needed,
+            Map<FileSummary.Item, BlockSuffix> suffixes,
+            FileLifetime fileLifetime)
+            throws IOException {
+        var blocks = new ArrayList<BlockEntry>();
+        for (FileSummary.Item item : needed) {
+            index.block(from, item).ifPresent(blocks::add);
+        }
+        if (blocks.size() < needed.size() || !exists(from)) {
+            return false;
+        }
+        HistoryFile.Writer file = archive.newFile();
+        var bytes = new ByteWriter();
+        for (int i = 0; i < blocks.size(); i++) {
+            BlockEntry block = blocks.get(i);
+            BlockSuffix blockSuffix = suffixes.get(needed.get(i));
+            if (blockSuffix != null) {
+                file.add(blockSuffix.start(), blockSuffix.batchCount(), blockSuffix.batchBytes(), blockSuffix.bytes());
+            } else {
+                archive.blockAt(block).copyTo(bytes.clear());
+                file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
+            }
+        }
+        archive.adopt(file.finish(fileLifetime, 0));
+        return true;
+    }
+
+    private Optional<HistoryFile> directoryOf(long file) {
+        try {
+            return Optional.of(HistoryFile.read(disk, file));
+        } catch (IOException | MalformedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean exists(long file) {
+        return disk.exists(HistoryFile.NAMES.name(file));
+    }
+}

@@ -1,0 +1,122 @@
+package org.tallystick.storage.history;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.state.LogBounds;
+import org.tallystick.storage.state.StoreState;
+
+/** Finds a readable block for a height, in the journal or the archive, and keeps the list of those that have none. */
+public final class BlockLocator {
+    private static final int MAX_KNOWN_DAMAGE = 1 << 16;
+    private static final int MAX_COPIES = 8;
+
+    final StoreState storeState;
+    final Archive archive;
+
+    /** From the height after which to fetch, to the last height known to be affected. */
+    final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
+            Comparator.comparingInt(Height::partition).thenComparingLong(Height::height));
+
+    /** The height was trimmed while it was being read. */
+    static final class TrimmedException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    interface Use<T> {
+        T apply(Block block) throws IOException;
+    }
+
+    public BlockLocator(StoreState storeState, Archive archive) {
+        this.storeState = storeState;
+        this.archive = archive;
+    }
+
+    /** Uses a block that holds the height. If there is none that works, notes the damage and throws it. */
+    <T> T use(int partition, long height, Use<T> use) throws TrimmedException {
+        return use(partition, height, use, false);
+    }
+
+    /** @param followsGoodData true if the height before is known to be readable, so that a repair can start right here */
+    <T> T use(int partition, long height, Use<T> use, boolean followsGoodData) throws TrimmedException {
+        Exception problem = null;
+        Block failed = null;
+        // The second round looks afresh, which also covers a block that was moved during the first.
+        for (int copies : new int[] {1, MAX_COPIES}) {
+            try {
+                for (Block block : holding(partition, height, copies)) {
+                    try {
+                        return use.apply(block);
+                    } catch (IOException | MalformedException e) {
+                        problem = e;
+                        failed = block;
+                    }
+                }
+            } catch (IOException e) {
+                problem = e;
+            }
+        }
+        long start = storeState.startHeight(partition);
+        if (height <= start) {
+            throw new TrimmedException();
+        }
+        // Without a block's start, a repair at the trim point needs the peer's LogStart, which comes if we ask from
+        // below.
+        long after = followsGoodData
+                ? height - 1
+                : failed != null ? failed.firstHeight() - 1 : Math.max(0, height - (height == start + 1 ? 2 : 1));
+        if (damage.size() < MAX_KNOWN_DAMAGE) {
+            damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
+        }
+        throw damaged(partition, height, problem);
+    }
+
+    List<Block> holding(int partition, long height, int copies) throws IOException {
+        LogBounds bounds = storeState.bounds(partition);
+        var blocks = new ArrayList<Block>(1);
+        storeState.recentBlockHolding(partition, height).ifPresent(blocks::add);
+        if (blocks.size() < copies) {
+            // The head is read again: it may have moved on, and taken this block with it into the archive.
+            blocks.addAll(archive.holding(
+                    partition,
+                    height,
+                    bounds.skippedTo(),
+                    storeState.bounds(partition).head().height(),
+                    copies));
+        }
+        return blocks;
+    }
+
+    /** The state just after a height, which is the trim point's or above, and below the head. */
+    BlockStart stateAfter(int partition, long height) throws TrimmedException {
+        return use(partition, height + 1, block -> roll(block, height));
+    }
+
+    BlockStart roll(Block block, long toHeight) throws IOException {
+        int count = (int) (toHeight + 1 - block.firstHeight());
+        return count == 0
+                ? block.start()
+                : block.start().after(block.readAll().decode().batches().subList(0, count));
+    }
+
+    static DamagedHistoryException damaged(int partition, long height, @Nullable Exception cause) {
+        return new DamagedHistoryException(
+                """
+                Partition %d: the stored batch at height %d, or one stored with it, is damaged (%s).
+                This node serves all else, and fetches a certified copy from other members, where subscribers can read it too.
+                Check the disk. If the index is named above, restart the node, which then rebuilds it.
+                Do not delete the data folder: it holds the votes that this node has cast.\
+                """.formatted(partition, height, cause == null ? "the index has no entry for it" : cause.getMessage()),
+                cause);
+    }
+}

@@ -1,0 +1,126 @@
+package org.tallystick.storage.history;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.state.LogBounds;
+import org.tallystick.storage.state.StoreState;
+
+/** Checkpoints, the state at the trim point, and paths in the history tree. All are worked out from blocks when asked. */
+public final class HistoryProofs {
+    private final BlockLocator blockLocator;
+    private final StoreState storeState;
+
+    private record Place(int level, long index) {}
+
+    private interface Attempt<T> {
+        Optional<T> within(LogBounds bounds) throws BlockLocator.TrimmedException;
+    }
+
+    public HistoryProofs(BlockLocator blockLocator) {
+        this.blockLocator = blockLocator;
+        this.storeState = blockLocator.storeState;
+    }
+
+    public Optional<CertifiedCheckpoint> checkpoint(int partition) {
+        return untilNotOvertaken(partition, this::checkpointIn);
+    }
+
+    public Optional<LogStart> logStart(int partition) {
+        return untilNotOvertaken(partition, bounds -> {
+            long start = bounds.start().height();
+            if (start == 0 || !bounds.holds(start + 1)) {
+                return Optional.empty();
+            }
+            BlockStart state = blockLocator.stateAfter(partition, start);
+            return checkpointIn(bounds)
+                    .map(trim -> new LogStart(
+                            trim, state.history(), state.sequences().entries()));
+        });
+    }
+
+    public Optional<SequenceTable> sequencesBefore(int partition, long height) {
+        return untilNotOvertaken(
+                partition,
+                bounds -> bounds.holds(height)
+                        ? Optional.of(
+                                blockLocator.stateAfter(partition, height - 1).sequences())
+                        : Optional.empty());
+    }
+
+    public Optional<InclusionProof> proveHistory(int partition, long height, long size) {
+        return untilNotOvertaken(partition, bounds -> {
+            if (!bounds.holds(height) || size < height || size > bounds.head().height()) {
+                return Optional.empty();
+            }
+            // Subtrees left of the leaf are peaks at its block's start, or end in its block. Those right of it end
+            // later.
+            var known = new HashMap<Place, Digest>();
+            learnSubtreesAround(partition, height, known);
+            for (int level = 0; 1L << level <= size; level++) {
+                long sibling = ((height - 1) >>> level) ^ 1;
+                long end = Math.min(size, (sibling + 1) << level);
+                if (end > height && sibling << level < size && !known.containsKey(new Place(0, end - 1))) {
+                    learnSubtreesAround(partition, end, known);
+                }
+            }
+            return Optional.of(
+                    InclusionProof.of(height - 1, size, (level, index) -> known.get(new Place(level, index))));
+        });
+    }
+
+    private void learnSubtreesAround(int partition, long height, Map<Place, Digest> known)
+            throws BlockLocator.TrimmedException {
+        Consumer<Accumulator.Subtree> learn =
+                subtree -> known.put(new Place(subtree.level(), subtree.index()), subtree.root());
+        blockLocator.use(partition, height, block -> {
+            Accumulator tree = block.start().history().copy();
+            tree.peaks().forEach(learn);
+            for (ByteBuffer batch : block.readAll().batches()) {
+                Digest hash = BatchHeader.read(new ByteReader(batch)).hash();
+                learn.accept(new Accumulator.Subtree(0, tree.size(), hash));
+                tree.append(hash, learn);
+            }
+            return tree;
+        });
+    }
+
+    private Optional<CertifiedCheckpoint> checkpointIn(LogBounds bounds) throws BlockLocator.TrimmedException {
+        long height = bounds.checkpointHeight();
+        if (bounds.peersCheckpoint() != null || !bounds.holds(height)) {
+            return Optional.ofNullable(bounds.peersCheckpoint());
+        }
+        var nearest = new Block.Room(0, 0, height, true);
+        return Optional.of(blockLocator.use(
+                bounds.head().partition(),
+                height,
+                block -> CertifiedCheckpoint.of(
+                        Objects.requireNonNull(block.read(height - 1, nearest)).decode(), 0)));
+    }
+
+    private <T> Optional<T> untilNotOvertaken(int partition, Attempt<T> attempt) {
+        while (true) {
+            try {
+                return attempt.within(storeState.bounds(partition));
+            } catch (BlockLocator.TrimmedException overtaken) {
+                // The trim point has moved, so answer for the new one.
+            } catch (MalformedException e) {
+                throw BlockLocator.damaged(partition, storeState.startHeight(partition) + 1, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.tallystick.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.archive.JournalSpan;
+import org.tallystick.storage.archive.RawRange;
+import org.tallystick.storage.state.LogBounds;
+import org.tallystick.storage.state.StoreState;
+
+/** Mends damage by archiving a good copy beside it. Nothing is overwritten, so a crash cannot make it worse. */
+public final class HistoryRepair {
+    private static final int MAX_COPIES = 8;
+
+    private final BlockLocator blockLocator;
+    private final StoreState storeState;
+
+    public HistoryRepair(BlockLocator blockLocator) {
+        this.blockLocator = blockLocator;
+        this.storeState = blockLocator.storeState;
+    }
+
+    public List<Height> damage() {
+        blockLocator
+                .damage
+                .entrySet()
+                .removeIf(known -> known.getValue()
+                        <= storeState.bounds(known.getKey().partition()).start().height());
+        return List.copyOf(blockLocator.damage.keySet());
+    }
+
+    /** Returns whether the range was needed and is now stored. */
+    public synchronized boolean repair(CertifiedRange range, @Nullable LogStart peersStart) throws IOException {
+        int partition = range.partition();
+        long last = range.last().height();
+        if (!storeState.bounds(partition).holds(last)) {
+            return false;
+        }
+        BlockStart start = isReadable(partition, range.first().height(), last)
+                ? null
+                : startOf(range, peersStart).orElse(null);
+        if (start != null) {
+            blockLocator.archive.add(
+                    List.of(new IncomingBlock(
+                            start,
+                            range.batches().size(),
+                            range.sizeBytes(),
+                            range.last().header().timeMillis(),
+                            storeState.retention(partition),
+                            (out, _) -> RawRange.of(range).writeWithLengths(out))),
+                    JournalSpan.NONE);
+        }
+        // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
+        var touched = blockLocator.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
+        var again = new TreeMap<>(touched);
+        again.keySet().forEach(touched::remove);
+        again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
+        isReadable(partition, last, last + 1);
+        return start != null;
+    }
+
+    private boolean isReadable(int partition, long from, long to) {
+        LogBounds bounds = storeState.bounds(partition);
+        long first = Math.max(from, bounds.start().height() + 1);
+        try {
+            for (long height = first; height <= to && bounds.holds(height); ) {
+                height = blockLocator.use(
+                        partition,
+                        height,
+                        block -> block.firstHeight() + block.readAll().batches().size(),
+                        height > first);
+            }
+            return true;
+        } catch (BlockLocator.TrimmedException e) {
+            return isReadable(partition, from, to);
+        } catch (DamagedHistoryException e) {
+            return false;
+        }
+    }
+
+    /** The state just before the range: from the peer's trim point, the damaged block's entry, or the block before. */
+    private Optional<BlockStart> startOf(CertifiedRange range, @Nullable LogStart peersStart) {
+        int partition = range.partition();
+        LogBounds bounds = storeState.bounds(partition);
+        long parent = range.first().height() - 1;
+        try {
+            BlockStart start = blockLocator.holding(partition, parent + 1, MAX_COPIES).stream()
+                    .map(Block::start)
+                    .filter(known -> known.parent().height() == parent)
+                    .findFirst()
+                    .orElse(null);
+            if (start == null
+                    && peersStart != null
+                    && peersStart.snapshot().height() == parent
+                    && parent >= bounds.skippedTo()) {
+                start = new BlockStart(
+                        peersStart.snapshot().head(),
+                        bounds.skippedTo(),
+                        peersStart.history(),
+                        0,
+                        new SequenceTable(peersStart.sequences()));
+            } else if (start == null && parent == 0 && bounds.start().height() == 0) {
+                start = new BlockStart(bounds.start(), 0, new Accumulator(), 0, new SequenceTable(List.of()));
+            } else if (start == null && parent > 0) {
+                start = blockLocator.use(partition, parent, block -> blockLocator.roll(block, parent));
+            }
+            return Optional.ofNullable(start)
+                    .filter(known -> known.parent().isFollowedBy(range.first().header()));
+        } catch (IOException | MalformedException | DamagedHistoryException | BlockLocator.TrimmedException e) {
+            return Optional.empty();
+        }
+    }
+}

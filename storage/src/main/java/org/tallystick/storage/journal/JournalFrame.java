@@ -1,0 +1,19 @@
+package org.tallystick.storage.journal;
+
+import java.util.List;
+import org.tallystick.consensus.durable.JournalRecord;
+
+/**
+ * A frame that is on the disk.
+ *
+ * @param bounds where each record starts, counted from the frame's start, and then where the last one ends
+ */
+public record JournalFrame(FrameHeader header, List<JournalRecord> records, int[] bounds) {
+    public long positionOf(int record) {
+        return header.position() + bounds[record];
+    }
+
+    public Extent extentOf(int record) {
+        return new Extent(positionOf(record), bounds[record + 1] - bounds[record]);
+    }
+}

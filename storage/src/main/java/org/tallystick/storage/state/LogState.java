@@ -1,0 +1,204 @@
+package org.tallystick.storage.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.Extent;
+import org.tallystick.storage.journal.VarLongs;
+
+/** What one partition's certified batches add up to, and those of them that the archive does not have yet. */
+final class LogState {
+    /** Each block's start has a row for every publisher, so a large table needs large blocks to pay for it. */
+    private static final int BLOCK_BYTES_PER_PUBLISHER = 512;
+
+    /** The column for the height of each publisher's latest slice. It is 0 if that lies before a jump. */
+    static final int LAST_HEIGHT = SequenceTable.FIRST_EXTRA;
+
+    /** Oldest first. */
+    private final List<GrowingBlock> recent = new ArrayList<>(2);
+
+    // The parts of its bounds. The start is in its byte form and written over, so a trim leaves the collector nothing
+    // to move.
+    private final ByteWriter start = new ByteWriter(128);
+    private long skippedTo;
+    private long checkpointHeight;
+    private @Nullable CertifiedCheckpoint peersCheckpoint;
+
+    private volatile long startHeight;
+
+    private ChainHead head;
+    private long height;
+    private LogSummary summary;
+    private SequenceTable sequences;
+    private @Nullable GrowingBlock growing;
+
+    /** It ends where the recent blocks begin. */
+    private @Nullable OpenBlock open;
+
+    record Image(LogBounds bounds, LogSummary summary, SequenceTable sequences) implements Encodable {
+        static Image empty(ChainHead genesis) {
+            return new Image(LogBounds.empty(genesis), LogSummary.empty(genesis), new SequenceTable(List.of(), 1));
+        }
+
+        static Image read(ByteReader in) {
+            var image = new Image(
+                    LogBounds.read(in), LogSummary.read(in), new SequenceTable(SequenceTable.readEntries(in), 1));
+            image.sequences.forEachRow(row -> image.sequences.set(row, LAST_HEIGHT, VarLongs.read(in)));
+            return image;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.put(bounds).put(summary).put(sequences);
+            sequences.forEachRow(row -> VarLongs.write(out, sequences.get(row, LAST_HEIGHT)));
+        }
+    }
+
+    LogState(Image image) {
+        setBounds(image.bounds());
+        summary = image.summary();
+        sequences = image.sequences();
+    }
+
+    /** The one method that needs no lock. */
+    long startHeight() {
+        return startHeight;
+    }
+
+    LogBounds bounds() {
+        return new LogBounds(
+                ChainHead.read(new ByteReader(start.array())), head, skippedTo, checkpointHeight, peersCheckpoint);
+    }
+
+    ChainHead head() {
+        return head;
+    }
+
+    long height() {
+        return height;
+    }
+
+    private void setBounds(LogBounds bounds) {
+        start.clear().put(bounds.start());
+        skippedTo = bounds.skippedTo();
+        checkpointHeight = bounds.checkpointHeight();
+        peersCheckpoint = bounds.peersCheckpoint();
+        startHeight = bounds.start().height();
+        head = bounds.head();
+        height = head.height();
+    }
+
+    LogSummary summary() {
+        return summary;
+    }
+
+    SequenceTable sequences() {
+        return sequences;
+    }
+
+    /** Notes where a certified chain lies. Each of its batches must then go to {@link #append}. */
+    void beginChain(HeldBatch[] chain, LockProof certificate, Extent record, int blockBytes) {
+
+        if (growing == null || !growing.hasRoomFor(chain)) {
+            if (growing != null) {
+                growing.close();
+            }
+            growing = new GrowingBlock(
+                    new BlockStart(head, skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
+                    Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.size()),
+                    certificate);
+            recent.add(growing);
+        }
+        growing.add(chain, certificate, record);
+    }
+
+    void append(Batch batch, AppNumbers apps) {
+        summary.add(batch);
+        head = batch.head();
+        height++;
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader header = slices.get(i).header();
+            sequences.set(sequences.add(header), LAST_HEIGHT, height);
+            var app = AppNumbers.App.of(slices.get(i));
+            if (apps.find(app) == AppNumbers.UNKNOWN) {
+                apps.assign(app);
+            }
+        }
+        if (batch.checkpoint() != null) {
+            sequences.add(batch);
+            setBounds(bounds().after(batch));
+        }
+    }
+
+    void skipTo(LogStart start) {
+        summary = LogSummary.at(start);
+        sequences = new SequenceTable(start.sequences(), 1);
+        recent.clear();
+        open = null;
+        growing = null;
+        setBounds(LogBounds.at(start));
+    }
+
+    @Nullable
+    Block unarchivedBlockHolding(long wanted, JournalReader records) {
+        if (open != null && wanted >= open.firstHeight() && wanted <= open.lastHeight()) {
+            return open;
+        }
+        GrowingBlock block = recentBlockHolding(wanted);
+        return block == null ? null : block.view(records);
+    }
+
+    private @Nullable GrowingBlock recentBlockHolding(long wanted) {
+        if (recent.isEmpty() || wanted > recent.getLast().lastHeight()) {
+            return null;
+        }
+        int low = 0;
+        for (int high = recent.size() - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (recent.get(middle).lastHeight() < wanted) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return recent.get(low).holds(wanted) ? recent.get(low) : null;
+    }
+
+    Image image() {
+        return new Image(bounds(), summary, sequences);
+    }
+
+    /** Ends the recent blocks, so that later batches begin a new one, and passes on those that are not trimmed already. */
+    UnarchivedBlocks takeBlocks(Retention retention) {
+        var untrimmed = new ArrayList<GrowingBlock>(recent.size());
+        for (GrowingBlock block : recent) {
+            if (block.lastHeight() > startHeight) {
+                untrimmed.add(block);
+            }
+        }
+        growing = null;
+        return new UnarchivedBlocks(open, untrimmed, startHeight, retention);
+    }
+
+    /** All up to this height is now in the archive or in the open block. A jump may have left that behind meanwhile. */
+    void onSavedUpTo(long saved, @Nullable OpenBlock leftOpen) {
+        recent.removeIf(block -> block.lastHeight() <= saved);
+        open = leftOpen != null && leftOpen.lastHeight() > startHeight ? leftOpen : null;
+    }
+}

@@ -1,0 +1,92 @@
+package org.tallystick.storage.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.device.ImmutableFile;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.FrameHeader;
+
+/** A {@link StateImage} on its way to the disk. */
+final class PendingImage {
+    private final StateImage.Header header;
+    private final List<AppNumbers.App> apps;
+    private final List<Batch> governance;
+    private final ByteWriter encodedPartitions;
+    private final List<PartitionState> partitions;
+    private final long[] heights;
+    private final List<UnarchivedBlocks> unarchived;
+    private final @Nullable OpenBlock[] leftOpen;
+    private long openBytes;
+
+    /** @param heights of the partitions' logs when it was taken */
+    PendingImage(
+            StateImage.Header header,
+            List<AppNumbers.App> apps,
+            List<Batch> governance,
+            ByteWriter encodedPartitions,
+            List<PartitionState> partitions,
+            long[] heights,
+            List<UnarchivedBlocks> unarchived) {
+        this.header = header;
+        this.apps = apps;
+        this.governance = governance;
+        this.encodedPartitions = encodedPartitions;
+        this.partitions = partitions;
+        this.heights = heights;
+        this.unarchived = unarchived;
+        leftOpen = new OpenBlock[heights.length];
+    }
+
+    FrameHeader lastFrame() {
+        return header.lastFrame();
+    }
+
+    /** Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock. */
+    List<IncomingBlock> divideBlocks(JournalReader records, long maxOpenBytes) throws IOException {
+        var arrivals = new ArrayList<IncomingBlock>();
+        for (int i = 0; i < leftOpen.length; i++) {
+            OpenBlock block = unarchived.get(i).divide(records, openBytes < maxOpenBytes, arrivals);
+            leftOpen[i] = block;
+            openBytes += block == null ? 0 : block.sizeBytes();
+        }
+        return arrivals;
+    }
+
+    long openBytes() {
+        return openBytes;
+    }
+
+    private List<OpenBlock> openBlocks() {
+        return Arrays.stream(leftOpen).filter(Objects::nonNull).toList();
+    }
+
+    void writeTo(ImmutableFile file) throws IOException {
+        file.appendToFooter(header);
+        append(file, apps);
+        append(file, governance);
+        file.appendBytesToFooter(encodedPartitions);
+        append(file, openBlocks());
+    }
+
+    private static void append(ImmutableFile file, List<? extends Encodable> list) throws IOException {
+        file.appendToFooter(out -> out.u32(list.size()));
+        for (Encodable item : list) {
+            file.appendToFooter(item);
+        }
+    }
+
+    /** The caller holds the state's lock. */
+    void onSaved() {
+        for (int i = 0; i < heights.length; i++) {
+            partitions.get(i).log.onSavedUpTo(heights[i], leftOpen[i]);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package org.tallystick.storage.state;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.archive.JournalSpan;
+import org.tallystick.storage.archive.TrimState;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.Segments;
+
+/**
+ * Takes synced frames and answers for their sum. Thread-safe. Adding a frame only queues it, and every question first
+ * applies the queue, so answers are never stale and the appending thread never waits for a reader.
+ */
+public final class StoreState implements TrimState {
+    private static final int QUICK_FRAMES = 2;
+
+    /** A block's certificate, and its entries in a directory and the index. */
+    private static final int BLOCK_COST_BYTES = 2048;
+
+    /** All open blocks together may take as much as this many full ones. That bounds the heap and a state file. */
+    private static final int OPEN_BYTES_IN_BLOCKS = 4096;
+
+    private final long maxOpenBytes;
+    private final JournalState state;
+    private final JournalReader records;
+    private final Queue<JournalFrame> queue = new ConcurrentLinkedQueue<>();
+
+    /** Unlike the queue's length, it counts a frame that is being applied. */
+    private final AtomicInteger unapplied = new AtomicInteger();
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Object flushing = new Object();
+    private final ByteWriter imageBuffer = new ByteWriter();
+    private volatile long flushCostBytes = Integer.MAX_VALUE;
+    private volatile FrameHeader saved;
+    private boolean isSaveUnfinished;
+
+    /** Of the frames applied since the last image. */
+    private long journalBytes;
+
+    /** Where a publisher stands in a partition. */
+    public record Publisher(long nextSequence, long lastHeight) {}
+
+    public StoreState(Disk disk, Roster roster, int blockBytes, StateImage image) {
+        state = new JournalState(roster, blockBytes, image);
+        records = new JournalReader(disk, state.apps);
+        saved = image.lastFrame();
+        maxOpenBytes = (long) OPEN_BYTES_IN_BLOCKS * blockBytes;
+    }
+
+    /** The caller bounds the queue, by calling {@link #applyQueued}. */
+    public void add(JournalFrame journalFrame) {
+        unapplied.incrementAndGet();
+        queue.add(journalFrame);
+    }
+
+    public void applyQueued() {
+        if (unapplied.get() == 0) {
+            return;
+        }
+        lock.lock();
+        applyAndUnlock();
+    }
+
+    /** Like {@link #applyQueued}, but only if there is little to do and nobody is in the way. Returns whether it did. */
+    public boolean applyQueuedIfQuick() {
+        if (unapplied.get() > QUICK_FRAMES || !lock.tryLock()) {
+            return false;
+        }
+        applyAndUnlock();
+        return true;
+    }
+
+    private void applyAndUnlock() {
+        try {
+            // No more than were there at the start, or a fast appender would keep a reader here.
+            for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {
+                JournalFrame journalFrame = queue.remove();
+                state.apply(journalFrame);
+                journalBytes += journalFrame.header().frameBytes();
+                unapplied.decrementAndGet();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private <T> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public AppNumbers appNumbers() {
+        return state.apps;
+    }
+
+    /** The journal is not needed up to the end of this frame. */
+    public FrameHeader lastSavedFrame() {
+        return saved;
+    }
+
+    /** About what the last checkpoint wrote besides batches, or a lot if there has been none. */
+    public long flushCostBytes() {
+        return flushCostBytes;
+    }
+
+    /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
+    public void flush(Archive archive, StateFiles files) throws IOException {
+        flush(archive, files, maxOpenBytes);
+    }
+
+    /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
+    public void lastFlush(Archive archive, StateFiles files) throws IOException {
+        flush(archive, files, 0);
+    }
+
+    private void flush(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
+        synchronized (flushing) {
+            if (isSaveUnfinished) {
+                throw new IOException("an earlier checkpoint failed, and a failed sync is never retried");
+            }
+            applyQueued();
+            PendingImage image;
+            JournalSpan span;
+            lock.lock();
+            try {
+                if (state.lastFrame().equals(saved)) {
+                    return;
+                }
+                image = state.takeImage(imageBuffer);
+                span = new JournalSpan(
+                        Segments.segmentOf(saved.end()),
+                        Segments.segmentOf(image.lastFrame().position()),
+                        journalBytes);
+                journalBytes = 0;
+            } finally {
+                lock.unlock();
+            }
+            isSaveUnfinished = true;
+            List<IncomingBlock> arrivals = image.divideBlocks(records, roomForOpenBytes);
+            archive.add(arrivals, span);
+            // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
+            files.save(image);
+            isSaveUnfinished = false;
+            lock.lock();
+            try {
+                image.onSaved();
+            } finally {
+                lock.unlock();
+            }
+            saved = image.lastFrame();
+            flushCostBytes = imageBuffer.size() + image.openBytes() + (long) arrivals.size() * BLOCK_COST_BYTES;
+        }
+    }
+
+    public RecoveredState recovered() {
+        applyQueued();
+        return locked(() -> state.recovered());
+    }
+
+    public LogBounds bounds(int partition) {
+        applyQueued();
+        PartitionState known = state.partitions.get(partition);
+        return known == null ? LogBounds.empty(state.genesis(Math.max(0, partition))) : locked(known.log::bounds);
+    }
+
+    /** As of the frames applied so far, which is never ahead of the disk. */
+    @Override
+    public long startHeight(int partition) {
+        PartitionState known = state.partitions.get(partition);
+        return known == null ? 0 : known.log.startHeight();
+    }
+
+    @Override
+    public long newestMillis() {
+        return state.newestCheckpointMillis;
+    }
+
+    @Override
+    public long trimmedBytes() {
+        return state.trimmedBytes;
+    }
+
+    /** The partitions that the journal mentions, in order. */
+    public List<Integer> partitions() {
+        applyQueued();
+        return state.partitions.keySet().stream().sorted().toList();
+    }
+
+    /** A block leaves memory only once the archive has it. Like the rest below, this follows a look at the bounds. */
+    public Optional<Block> recentBlockHolding(int partition, long height) {
+        return locked(() -> Optional.ofNullable(partitionOf(partition).log.unarchivedBlockHolding(height, records)));
+    }
+
+    public Optional<Publisher> publisher(int partition, PublisherId publisher) {
+        return locked(() -> {
+            SequenceTable table = partitionOf(partition).log.sequences();
+            int row = table.find(publisher.rowKey());
+            return row == SequenceTable.NONE
+                    ? Optional.empty()
+                    : Optional.of(
+                            new Publisher(table.get(row, SequenceTable.NEXT), table.get(row, LogState.LAST_HEIGHT)));
+        });
+    }
+
+    public long lastCheckpointMillis(int partition) {
+        applyQueued();
+        return locked(() -> partitionOf(partition).log.summary().lastCheckpointMillis());
+    }
+
+    public Retention retention(int partition) {
+        return locked(() -> state.catalog.retentionOf(partition));
+    }
+
+    private PartitionState partitionOf(int id) {
+        PartitionState known = state.partitions.get(id);
+        return known == null ? new PartitionState(PartitionImage.empty(state.genesis(Math.max(0, id)))) : known;
+    }
+}
